@@ -46,9 +46,13 @@ paths:
           in: query
           description: States the decimal mark of CSV, which is the comma if true and the point if false.
           schema: {type: boolean}
+        - name: backslash_escapes
+          in: query
+          description: States whether CSV has the backslash escapes and null markers of a database dump.
+          schema: {type: boolean}
         - name: check_ids
           in: query
-          description: Refuses ids that a spreadsheet has rounded or decorated.
+          description: Refuses ids that are padded, or that a spreadsheet has rounded or decorated.
           schema: {type: boolean, default: true}
         - name: Waybill-Request-Id
           in: header

@@ -45,6 +45,35 @@ StatusOr<size_t> AppendFromFile(const FileDescriptor& file, std::string_view nam
   return size_t(size);
 }
 
+Status AppendFileRange(const FileDescriptor& file, std::string_view name, uint64_t offset,
+                       size_t size, std::string& output) {
+  const size_t old_size = output.size();
+  output.resize(old_size + size);
+  for (size_t index = 0; index < size;) {
+    const ssize_t result = TEMP_FAILURE_RETRY(
+        pread(file.Get(), &output[old_size + index], size - index, off_t(offset + index)));
+    if (result <= 0) {
+      output.resize(old_size);
+      if (result < 0) return MakeSystemError("read", name);
+      return MakeError(StatusCode::kOutOfRange, "{} ends at offset {}", name, offset + index);
+    }
+    index += result;
+  }
+  return OkStatus();
+}
+
+Status WriteFileRange(const FileDescriptor& file, std::string_view name, uint64_t offset,
+                      std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t size =
+        TEMP_FAILURE_RETRY(pwrite(file.Get(), bytes.data(), bytes.size(), off_t(offset)));
+    if (size < 0) return MakeSystemError("write", name);
+    bytes.remove_prefix(size);
+    offset += size;
+  }
+  return OkStatus();
+}
+
 StatusOr<std::string> ReadWholeFile(const std::string& path) {
   constexpr size_t kMaxSize = 16 * kMiB;
   ASSIGN_OR_RETURN(const FileDescriptor file, OpenFileDescriptor(path, O_RDONLY));
@@ -71,11 +100,7 @@ Status ReplaceFile(const std::string& path, std::string_view contents, Durabilit
   ASSIGN_OR_RETURN(const FileDescriptor file,
                    OpenFileDescriptor(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
   const absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
-  while (!contents.empty()) {
-    const ssize_t size = TEMP_FAILURE_RETRY(write(file.Get(), contents.data(), contents.size()));
-    if (size < 0) return MakeSystemError("write", temporary_path);
-    contents.remove_prefix(size);
-  }
+  RETURN_IF_ERROR(WriteFileRange(file, temporary_path, 0, contents));
   const bool should_sync = durability == Durability::kSynced;
   if (should_sync && fsync(file.Get()) != 0) return MakeSystemError("sync", temporary_path);
   if (rename(temporary_path.c_str(), path.c_str()) != 0) return MakeSystemError("replace", path);

@@ -24,6 +24,15 @@ StatusOr<FileDescriptor> OpenFileDescriptor(const std::string& path, int flags, 
 StatusOr<size_t> AppendFromFile(const FileDescriptor& file, std::string_view name, size_t max_size,
                                 std::string& output);
 
+// Appends the size bytes at offset to output. Fails, and leaves output unchanged, if some are
+// missing.
+Status AppendFileRange(const FileDescriptor& file, std::string_view name, uint64_t offset,
+                       size_t size, std::string& output);
+
+// Writes all of bytes at offset. A failure may leave a prefix of them.
+Status WriteFileRange(const FileDescriptor& file, std::string_view name, uint64_t offset,
+                      std::string_view bytes);
+
 // For state and configuration files. Fails with kOutOfRange above 16 MiB.
 StatusOr<std::string> ReadWholeFile(const std::string& path);
 

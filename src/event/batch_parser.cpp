@@ -58,7 +58,7 @@ BatchParser::BatchParser(std::string_view body, const BatchOptions& options)
     : body_(body),
       unread_body_(body),
       options_(options),
-      reader_(options.format, options.encoding, kMaxZstdWindowSize),
+      reader_(options.format, options.encoding, kMaxZstdWindowSize, options.escapes),
       event_parser_(options.time_zone, options.cutoff_us, options.should_check_ids,
                     options.changed_times) {}
 

@@ -21,9 +21,10 @@ struct BatchOptions {
   BatchFormat format = BatchFormat::kNdjson;
   ContentEncoding encoding = ContentEncoding::kIdentity;
   DecimalMark decimal_mark = DecimalMark::kUnstated;  // In the numbers of CSV.
-  std::optional<absl::TimeZone> time_zone;            // For times without an offset.
-  std::vector<TimeRange> changed_times;               // As in EventParser.
-  int64_t cutoff_us = kNoCutoff;                      // An event with an earlier time is invalid.
+  CsvEscapes escapes = CsvEscapes::kUnstated;
+  std::optional<absl::TimeZone> time_zone;  // For times without an offset.
+  std::vector<TimeRange> changed_times;     // As in EventParser.
+  int64_t cutoff_us = kNoCutoff;            // An event with an earlier time is invalid.
   // Whether an invalid event goes to ParsedBatch::rejected instead of failing the batch.
   bool should_report_invalid = false;
   bool should_check_ids = true;  // With CheckIdSpelling.

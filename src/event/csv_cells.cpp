@@ -1,6 +1,9 @@
 #include "event/csv_cells.h"
 
+#include <functional>
+
 #include "event/byte_search.h"
+#include "event/csv_escapes.h"
 #include "event/json_text.h"
 
 namespace waybill {
@@ -28,6 +31,43 @@ Status CsvCells::SplitCells(std::string_view text, char delimiter) {
       while (!cell.empty() && IsCsvPadding(cell.back(), delimiter)) cell.remove_suffix(1);
     }
     if (++cell_count_ <= kMaxCsvColumnCount) cells_.emplace_back(cell.data(), cell.size());
+  }
+  return OkStatus();
+}
+
+Status CsvCells::SplitEscapedCells(std::string_view text, char delimiter) {
+  cells_.clear();
+  cell_count_ = 0;
+  unescaped_cells_.clear();
+  unescaped_cells_.reserve(text.size());
+  for (size_t offset = 0; offset <= text.size(); ++offset) {
+    const size_t start = offset = SkipPadding(text, offset, delimiter);
+    size_t end = start;  // Without the trailing padding.
+    while (offset < text.size() && text[offset] != delimiter) {
+      const char character = text[offset];
+      offset = std::min(offset + (character == '\\' ? 2 : 1), text.size());
+      if (!IsCsvPadding(character, delimiter)) end = offset;
+    }
+    const size_t value_offset = unescaped_cells_.size();
+    const Status status =
+        AppendUnescapedCell(text.substr(start, end - start), delimiter, unescaped_cells_);
+    if (!status.ok()) return AddContext(status, fmt::format("column {}", cell_count_ + 1));
+    if (++cell_count_ <= kMaxCsvColumnCount) {
+      cells_.push_back(std::string_view(unescaped_cells_).substr(value_offset));
+    }
+  }
+  return OkStatus();
+}
+
+Status CsvCells::CheckUnquotedCells(std::string_view text, char delimiter) const {
+  if (text.find('\\') == std::string_view::npos) return OkStatus();
+  for (size_t index = 0; index < cells_.size(); ++index) {
+    const char* const start = cells_[index].data();
+    // A quoted cell is in unescaped_cells_, or follows its quote in text.
+    const bool is_in_text = !std::less()(start, text.begin()) && std::less()(start, text.end());
+    if (!is_in_text || (start != text.begin() && start[-1] == '"')) continue;
+    const Status status = CheckNoEscapes(cells_[index], delimiter);
+    if (!status.ok()) return AddContext(status, fmt::format("column {}", index + 1));
   }
   return OkStatus();
 }

@@ -23,6 +23,10 @@ class CsvCells {
  public:
   // Fails if a quoted cell does not end at a delimiter. The cells borrow from text and this object.
   Status SplitCells(std::string_view text, char delimiter);
+  // The same for CsvEscapes::kBackslash, in which a quote is text. Fails at an unknown escape.
+  Status SplitEscapedCells(std::string_view text, char delimiter);
+  // Applies CheckNoEscapes to the unquoted cells of the last SplitCells, which had these arguments.
+  Status CheckUnquotedCells(std::string_view text, char delimiter) const;
 
   // At most kMaxCsvColumnCount of them, without quotes and padding.
   std::span<const std::string_view> GetCells() const { return cells_; }

@@ -48,12 +48,7 @@ bool HasField(const CsvHeader& header, size_t field_index) {
 
 // The name as it appears on a screen.
 std::string GetVisibleName(std::string_view name) {
-  for (size_t old_size = 0; old_size != name.size();) {
-    old_size = name.size();
-    const absl::string_view trimmed = absl::StripAsciiWhitespace({name.data(), name.size()});
-    name = TrimInvisibleCharacters({trimmed.data(), trimmed.size()});
-  }
-  return absl::StrReplaceAll(std::string(name), {{"\u00a0", " "}});
+  return absl::StrReplaceAll(std::string(TrimInvisibleCharacters(name)), {{"\u00a0", " "}});
 }
 
 // Earlier releases stored such names as they are, so repairing one would store a resent row twice.

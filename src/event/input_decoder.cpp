@@ -1,8 +1,11 @@
 #include "event/input_decoder.h"
 
+#include <zstd.h>
+
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <utility>
 
 #include "event/utf8.h"
 
@@ -25,7 +28,6 @@ struct Signature {
 constexpr auto kSignatures = std::to_array<Signature>({
     {.prefix = "\x1f\x8b", .encoding = ContentEncoding::kGzip},
     {.prefix = "\x28\xb5\x2f\xfd", .encoding = ContentEncoding::kZstd},
-    {.prefix = "\x50\x2a\x4d\x18", .encoding = ContentEncoding::kZstd},  // As pzstd starts.
     {.prefix = "\xff\xfe\0\0"sv, .charset = "UTF-32"},
     {.prefix = "\0\0\xfe\xff"sv, .charset = "UTF-32"},
     {.prefix = "\xff\xfe", .charset = "UTF-16"},
@@ -40,6 +42,11 @@ constexpr auto kSignatures = std::to_array<Signature>({
 Signature FindSignature(std::string_view bytes) {
   for (const Signature& signature : kSignatures) {
     if (bytes.starts_with(signature.prefix)) return signature;
+  }
+  // A skippable zstd frame, with which pzstd starts, has one of 16 magic numbers.
+  if (bytes.size() >= kSignatureSize && (LoadValue<uint32_t>(bytes.data()) &
+                                         ZSTD_MAGIC_SKIPPABLE_MASK) == ZSTD_MAGIC_SKIPPABLE_START) {
+    return {.prefix = bytes, .encoding = ContentEncoding::kZstd};
   }
   // Two ASCII characters in UTF-16 have a zero in every other byte.
   if (bytes.size() >= kSignatureSize && (bytes[0] == 0) != (bytes[1] == 0) &&
@@ -78,6 +85,12 @@ StatusOr<bool> InputDecoder::DecodeChunk(std::string_view& input, bool is_last, 
   if (!is_utf8) status.Update(ConvertPendingBytes(text));
   RETURN_IF_ERROR(status);
   return true;
+}
+
+std::string InputDecoder::StopConversion() {
+  charset_ = "UTF-8";
+  converter_.reset();
+  return std::exchange(pending_bytes_, {});
 }
 
 size_t InputDecoder::GetMemorySize() const {

@@ -31,6 +31,9 @@ class InputDecoder {
   // bytes follow input. Returns false if it can do nothing until input is longer.
   StatusOr<bool> DecodeChunk(std::string_view& input, bool is_last, std::string& text);
 
+  // After an error, returns the bytes that it has not converted. Later ones are only decompressed.
+  std::string StopConversion();
+
   bool IsAtEnd() const { return is_at_end_; }
   uint64_t GetDecompressedSize() const { return decompressed_size_; }
   size_t GetMemorySize() const;

@@ -15,6 +15,12 @@ enum class BatchFormat : uint8_t {
   kCsv,     // A header row, and one row per event.
 };
 
+// A single NUL byte is text, such as the terminator of a C string.
+inline constexpr size_t kMinNulRangeSize = 2;
+
+// Whether text has min_size consecutive NUL bytes.
+bool HasNulRange(std::string_view text, size_t min_size = kMinNulRangeSize);
+
 struct RecordPosition {
   uint64_t line = 1;  // Where the record starts. LF, CRLF and CR each end a line.
   std::optional<uint64_t> array_index;
@@ -33,7 +39,12 @@ struct Record {
   size_t readable_size = 0;  // From the start of text.
   RecordPosition position;
   uint64_t line_count = 1;
+  bool has_omitted_nul_range = false;  // In the bytes that text lacks.
+  bool is_unterminated = false;        // The input ends with it, without a line end or a bracket.
 
+  // The unwritten range of a preallocated or truncated file reads as NUL bytes. Fails with
+  // kInvalidArgument if the record has min_size consecutive ones, or the input ends with one.
+  Status CheckNoNulRange(size_t min_size = kMinNulRangeSize) const;
   // The error for a record above kMaxEventSize.
   Status MakeSizeError() const;
   // Adds line_count to error if it is above 1, which may point to a stray quote.

@@ -72,8 +72,10 @@ bool TrimLine(Record& record) {
 }  // namespace
 
 RecordReader::RecordReader(std::optional<BatchFormat> format,
-                           std::optional<ContentEncoding> encoding, size_t max_window_size)
+                           std::optional<ContentEncoding> encoding, size_t max_window_size,
+                           CsvEscapes escapes)
     : format_(format),
+      escapes_(escapes),
       can_borrow_input_(encoding == ContentEncoding::kIdentity),
       decoder_(encoding, max_window_size) {
   if (format_) splitter_.emplace(*format_);
@@ -94,7 +96,7 @@ StatusOr<bool> RecordReader::ReadRecord(Record& record) {
     StatusOr<bool> is_event = ClassifyCsvRecord(record);
     // Earlier releases stored the byte, so removing it would store a resent row twice.
     if (is_event.value_or(false) && record.text.size() > 1 && record.text.ends_with('\x1a') &&
-        IsAtEnd() && GetUnreadSize() == 0) {
+        record.is_unterminated) {
       is_event = absl::InvalidArgumentError(
           "the input ends with Ctrl-Z (0x1A), as from the Windows copy command; remove it, or "
           "append a line end if it belongs to the cell");
@@ -123,15 +125,33 @@ bool RecordReader::DecodeInput(std::string_view& input, bool is_last) {
     text_ = RemoveByteOrderMark(std::exchange(input, {}));
     is_at_end_ = true;
   } else {
-    buffer_.erase(0, buffer_.size() - text_.size());
+    const size_t retained_size = GetRetainedSize();
+    buffer_.erase(0, buffer_.size() - text_.size() - retained_size);
     const StatusOr<bool> has_progress = decoder_.DecodeChunk(input, is_last, buffer_);
-    text_ = buffer_;
+    text_ = std::string_view(buffer_).substr(retained_size);
     if (!has_progress.value_or(true)) return false;
     decoder_error_ = has_progress.status();
     is_at_end_ = has_progress.ok() && decoder_.IsAtEnd();
   }
   if (!format_) DetectFormat();
   return true;
+}
+
+size_t RecordReader::GetRetainedSize() const {
+  return should_retain_text_ && splitter_ ? splitter_->GetRemovedSize() : 0;
+}
+
+std::string_view RecordReader::GetRetainedText() const {
+  return {text_.data() - GetRetainedSize(), text_.size() + GetRetainedSize()};
+}
+
+std::string RecordReader::TakeRetainedText() {
+  std::string text(GetRetainedText());
+  if (!decoder_error_.ok()) text += decoder_.StopConversion();
+  buffer_.clear();
+  text_ = buffer_;
+  splitter_.reset();
+  return text;
 }
 
 size_t RecordReader::GetMemorySize() const {
@@ -173,11 +193,25 @@ StatusOr<bool> RecordReader::ClassifyCsvRecord(Record& record) {
     RETURN_IF_ERROR(CheckSingleCsvRow(record.text, *csv_header_, /*cells=*/{}));
   }
   splitter_->SetCsvDelimiter(csv_header_->delimiter);
+  RETURN_IF_ERROR(SelectCsvEscapes());
   return false;
+}
+
+Status RecordReader::SelectCsvEscapes() {
+  if (csv_header_->marker_index) escapes_ = CsvEscapes::kNone;
+  if (escapes_ != CsvEscapes::kBackslash) return OkStatus();
+  splitter_->EnableCsvEscapes();
+  if (csv_header_->text.find_first_of("\"\\") == std::string::npos) return OkStatus();
+  return absl::InvalidArgumentError(
+      "the CSV header has a quote or a backslash, but backslash_escapes=true needs plain names and "
+      "unquoted cells; export the file without quotes, or without escapes");
 }
 
 StatusOr<bool> RecordReader::ClassifyCsvRow(Record& record) {
   const CsvHeader& header = *csv_header_;
+  // Waybill's own CSV has the NUL bytes of its events. A file system omits whole sectors.
+  constexpr size_t kSectorSize = 512;
+  RETURN_IF_ERROR(record.CheckNoNulRange(header.marker_index ? kSectorSize : kMinNulRangeSize));
   if (record.size > (header.marker_index ? kMaxExportedEventSize : kMaxEventSize)) {
     record.text = {};
     csv_cells_error_ = record.MakeSizeError();
@@ -189,18 +223,29 @@ StatusOr<bool> RecordReader::ClassifyCsvRow(Record& record) {
     if (is_header) return false;
     if (!csv_cells_error_.ok()) RETURN_IF_ERROR(CheckNoAppendedHeader(record.text, header));
   }
-  if (record.line_count == 1) return true;
-  // A stray quote may have joined valid rows, which one rejection would not account for.
-  RETURN_IF_ERROR(csv_cells_error_);
-  // Waybill's own quotes are right, whatever text they enclose.
-  if (header.marker_index) return true;
-  const Status status = CheckSingleCsvRow(record.text, header, csv_cells_.GetCells());
-  if (!status.ok()) return record.AddLineCount(status);
+  if (record.line_count > 1) RETURN_IF_ERROR(CheckMultilineRow(record));
+  if (escapes_ != CsvEscapes::kUnstated) return true;
+  if (Status status = csv_cells_.CheckUnquotedCells(record.text, header.delimiter); !status.ok()) {
+    // If the line end is escaped, the next line is only a fragment of a row.
+    if (record.text.ends_with('\\')) return status;
+    csv_cells_error_ = std::move(status);
+  }
   return true;
 }
 
+// A stray quote may have joined valid rows, which one rejection would not account for.
+Status RecordReader::CheckMultilineRow(const Record& record) const {
+  RETURN_IF_ERROR(csv_cells_error_);
+  // Waybill's own quotes are right, whatever text they enclose.
+  if (csv_header_->marker_index) return OkStatus();
+  const Status status = CheckSingleCsvRow(record.text, *csv_header_, csv_cells_.GetCells());
+  return status.ok() ? status : record.AddLineCount(status);
+}
+
 Status RecordReader::SplitCsvRow(const Record& record) {
-  const Status status = csv_cells_.SplitCells(record.text, csv_header_->delimiter);
+  const Status status = escapes_ == CsvEscapes::kBackslash
+                            ? csv_cells_.SplitEscapedCells(record.text, csv_header_->delimiter)
+                            : csv_cells_.SplitCells(record.text, csv_header_->delimiter);
   if (!status.ok()) return record.AddLineCount(status);
   const size_t cell_count = csv_cells_.GetCellCount();
   const size_t column_count = csv_header_->columns.size();

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "event/csv_cells.h"
+#include "event/csv_escapes.h"
 #include "event/csv_header.h"
 #include "event/input_decoder.h"
 #include "event/record_splitter.h"
@@ -18,9 +19,9 @@ namespace waybill {
 class RecordReader {
  public:
   // Without a format, the first character selects it: NDJSON for {, JSON for [, and otherwise CSV.
-  // The other arguments are those of InputDecoder.
+  // encoding and max_window_size are as in InputDecoder.
   RecordReader(std::optional<BatchFormat> format, std::optional<ContentEncoding> encoding,
-               size_t max_window_size);
+               size_t max_window_size, CsvEscapes escapes = CsvEscapes::kUnstated);
   RecordReader(const RecordReader&) = delete;
   RecordReader& operator=(const RecordReader&) = delete;
   ~RecordReader();
@@ -33,6 +34,17 @@ class RecordReader {
   // Whether all the input is decoded, so that a false result of ReadRecord is the end.
   bool IsAtEnd() const { return is_at_end_; }
 
+  // For an input that cannot be read again. It keeps the text of an oversized record too, which
+  // takes up to kMaxBatchSize of memory, and enables the next two methods.
+  void RetainRecordText() { should_retain_text_ = true; }
+  // The decoded text from the start of the last record: the one that ReadRecord has returned,
+  // refused or not yet completed.
+  std::string_view GetRetainedText() const;
+  // Removes and returns that text, with any bytes that the decoder cannot convert. It ends the
+  // splitting: only DecodeInput and further calls may follow.
+  std::string TakeRetainedText();
+
+  bool HasCsvHeader() const { return csv_header_.has_value(); }
   // These are valid once a record has been read.
   BatchFormat GetFormat() const { return *format_; }
   const CsvHeader& GetCsvHeader() const { return *csv_header_; }
@@ -43,19 +55,24 @@ class RecordReader {
   // No record that starts before this line is unread or has failed.
   uint64_t GetLine() const { return failed_line_.value_or(splitter_ ? splitter_->GetLine() : 1); }
   uint64_t GetDecompressedSize() const { return decoder_.GetDecompressedSize(); }
-  // Of the text that is decoded and not yet read.
-  size_t GetUnreadSize() const { return text_.size(); }
+  bool IsWithinMultilineCell() const { return splitter_ && splitter_->IsWithinMultilineCell(); }
   size_t GetMemorySize() const;
 
  private:
   void DetectFormat();
+  // Of the text before text_ that buffer_ must keep.
+  size_t GetRetainedSize() const;
   // Returns whether record is an event.
   StatusOr<bool> ClassifyCsvRecord(Record& record);
   StatusOr<bool> ClassifyCsvRow(Record& record);
+  Status SelectCsvEscapes();
   Status SplitCsvRow(const Record& record);
+  Status CheckMultilineRow(const Record& record) const;
 
   std::optional<BatchFormat> format_;
+  CsvEscapes escapes_;
   bool can_borrow_input_;
+  bool should_retain_text_ = false;
   InputDecoder decoder_;
   Status decoder_error_;  // Returned after the records that precede it.
   std::string buffer_;

@@ -24,6 +24,7 @@ StatusOr<bool> RecordSplitter::SplitRecord(std::string_view& text, bool is_last,
     RemoveScannedText(text);
   }
   if (!is_within_record_) {
+    removed_size_ = 0;
     if (is_json) {
       ASSIGN_OR_RETURN(is_within_record_, SkipJsonPunctuation(text, is_last));
     } else {
@@ -37,6 +38,7 @@ StatusOr<bool> RecordSplitter::SplitRecord(std::string_view& text, bool is_last,
   const size_t start_offset = scan_.offset;
   const bool is_terminated = format_ == BatchFormat::kNdjson ? ScanLine(text)
                              : is_json                       ? ScanJsonValue(text)
+                             : has_csv_escapes_              ? ScanEscapedCsvRow(text)
                                                              : ScanCsvRow(text);
   if (is_json) inner_event_finder_.AddText(text.substr(start_offset, scan_.offset - start_offset));
   if (!is_terminated && is_last) {
@@ -45,13 +47,19 @@ StatusOr<bool> RecordSplitter::SplitRecord(std::string_view& text, bool is_last,
     DiscardIfTooLarge(text);
     if (scan_.discarded_size <= kMaxBatchSize) return false;
     if (format_ != BatchFormat::kNdjson) {
-      return AddContext(Record{.size = scan_.discarded_size}.MakeSizeError(),
-                        scan_.position.FormatText());
+      const Record endless_record{.size = scan_.discarded_size,
+                                  .has_omitted_nul_range = scan_.has_discarded_nul_range};
+      Status status = endless_record.CheckNoNulRange();
+      status.Update(endless_record.MakeSizeError());
+      return AddContext(status, scan_.position.FormatText());
     }
     is_skipping_line_ = true;
   }
   record.size = scan_.discarded_size + scan_.offset;
   record.text = text.substr(0, record.size <= kMaxExportedEventSize ? record.size : 0);
+  record.has_omitted_nul_range = record.text.empty() && (scan_.has_discarded_nul_range ||
+                                                         HasNulRange(text.substr(0, scan_.offset)));
+  record.is_unterminated = !is_terminated;
   record.readable_size = text.size();
   record.position = scan_.position;
   RemoveScannedText(text);
@@ -154,6 +162,20 @@ bool RecordSplitter::ScanCsvRow(std::string_view text) {
   }
 }
 
+bool RecordSplitter::ScanEscapedCsvRow(std::string_view text) {
+  for (; scan_.offset < text.size(); ++scan_.offset) {
+    if (std::exchange(scan_.is_escaped, false)) {
+      scan_.may_span_lines |= IsLineEnd(text[scan_.offset]);
+      continue;
+    }
+    scan_.offset = FindAnyByte(text, scan_.offset, '\\', '\n', '\r');
+    if (scan_.offset == text.size()) break;
+    if (text[scan_.offset] != '\\') return true;
+    scan_.is_escaped = true;
+  }
+  return false;
+}
+
 void RecordSplitter::NoteUnquotedCsvText(std::string_view text) {
   const char delimiter = csv_delimiter_ != 0 ? csv_delimiter_ : '\t';
   while (!text.empty() && IsCsvPadding(text.back(), delimiter)) text.remove_suffix(1);
@@ -166,6 +188,7 @@ void RecordSplitter::NoteUnquotedCsvText(std::string_view text) {
 void RecordSplitter::DiscardIfTooLarge(std::string_view& text) {
   if (scan_.discarded_size + scan_.offset <= kMaxExportedEventSize) return;
   scan_.discarded_size += scan_.offset;
+  scan_.has_discarded_nul_range |= HasNulRange(text.substr(0, scan_.offset));
   RemoveScannedText(text);
 }
 
@@ -173,14 +196,16 @@ Status RecordSplitter::CheckUnterminatedRecord(std::string_view text) const {
   if (format_ == BatchFormat::kJson) {
     return MakeJsonError(scan_.position.line, "an object with closed quotes and brackets", text);
   }
-  if (!scan_.is_quoted) return OkStatus();
-  return MakeError(StatusCode::kInvalidArgument, "line {}: a quoted cell has no closing quote",
-                   scan_.position.line);
+  if (!scan_.is_quoted && !scan_.is_escaped) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument, "line {}: {}", scan_.position.line,
+                   scan_.is_quoted ? "a quoted cell has no closing quote"
+                                   : "the input ends within an escape sequence");
 }
 
 void RecordSplitter::RemoveScannedText(std::string_view& text) {
   const std::string_view scanned = text.substr(0, std::exchange(scan_.offset, 0));
   text.remove_prefix(scanned.size());
+  removed_size_ += scanned.size();
   const size_t index = scan_.may_span_lines ? FindAnyByte(scanned, 0, '\n', '\r') : scanned.size();
   if (index > 0) is_after_carriage_return_ = false;
   CountLineEnds(scanned.substr(index));

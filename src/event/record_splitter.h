@@ -20,6 +20,15 @@ class RecordSplitter {
 
   // Until this call, a quoted cell may start after any of kCsvDelimiters.
   void SetCsvDelimiter(char delimiter) { csv_delimiter_ = delimiter; }
+  // From this call on, a backslash escapes a line end, and a quote is text.
+  void EnableCsvEscapes() { has_csv_escapes_ = true; }
+  // The bytes that it has removed from text of the last record: the one that SplitRecord has
+  // returned, refused or not yet completed.
+  size_t GetRemovedSize() const { return removed_size_; }
+  // Whether an incomplete record has a line end within a quoted or escaped CSV cell.
+  bool IsWithinMultilineCell() const {
+    return format_ == BatchFormat::kCsv && is_within_record_ && scan_.may_span_lines;
+  }
   // The line at which the next record starts, or an earlier one.
   uint64_t GetLine() const { return is_within_record_ ? scan_.position.line : line_; }
 
@@ -36,6 +45,7 @@ class RecordSplitter {
     bool is_escaped = false;
     bool can_open_quote = true;
     bool may_span_lines = false;
+    bool has_discarded_nul_range = false;
   };
 
   // Each removes what precedes the next record, and returns whether one starts.
@@ -46,6 +56,7 @@ class RecordSplitter {
   bool ScanLine(std::string_view text);
   bool ScanJsonValue(std::string_view text);
   bool ScanCsvRow(std::string_view text);
+  bool ScanEscapedCsvRow(std::string_view text);
   void NoteUnquotedCsvText(std::string_view text);
 
   void DiscardIfTooLarge(std::string_view& text);
@@ -55,6 +66,8 @@ class RecordSplitter {
 
   BatchFormat format_;
   char csv_delimiter_ = 0;
+  bool has_csv_escapes_ = false;
+  size_t removed_size_ = 0;
   JsonState json_state_ = JsonState::kTopLevel;
   uint64_t line_ = 1;
   bool is_after_carriage_return_ = false;

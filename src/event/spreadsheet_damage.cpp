@@ -1,9 +1,11 @@
 #include "event/spreadsheet_damage.h"
 
 #include <absl/strings/ascii.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <array>
+#include <boost/locale/utf.hpp>
 
 #include "event/json_number.h"
 #include "event/json_text.h"
@@ -12,12 +14,10 @@ namespace waybill {
 namespace {
 
 using namespace std::string_view_literals;
+using Utf8Traits = boost::locale::utf::utf_traits<char>;
 
 constexpr std::array kErrorValues = {"#N/A"sv,    "#VALUE!"sv, "#REF!"sv,   "#NAME?"sv, "#NUM!"sv,
                                      "#DIV/0!"sv, "#NULL!"sv,  "#SPILL!"sv, "#ERROR!"sv};
-// A tab, two no-break spaces, a zero-width space and a byte order mark.
-constexpr std::array kInvisibleCharacters = {"\t"sv, "\u00a0"sv, "\u202f"sv, "\u200b"sv,
-                                             "\ufeff"sv};
 // Below this size, an id such as 3.0 is more likely a pair of counters than a formatted integer.
 constexpr size_t kMinFormattedIntegerSize = 4;
 
@@ -62,15 +62,26 @@ bool HasZeroFraction(std::string_view text) {
          (HasThousandsSeparators(integer) && text.find(text[mark_index]) == mark_index);
 }
 
-bool HasInvisiblePadding(std::string_view id) {
-  const std::string_view text = TrimInvisibleCharacters(id);
-  return text.size() < id.size() && !text.empty();
+// text is not empty.
+std::string_view GetFirstCharacter(std::string_view text) {
+  return text.substr(0, 1 + std::max(Utf8Traits::trail_length(text[0]), 0));
+}
+
+std::string_view GetLastCharacter(std::string_view text) {
+  size_t index = text.size() - 1;
+  while (index > 0 && Utf8Traits::is_trail(text[index])) --index;
+  return text.substr(index);
+}
+
+// The Unicode categories Cc, Cf and Z include every white-space character.
+bool IsInvisibleCharacter(std::string_view character) {
+  if (absl::ascii_isascii(character[0])) return !absl::ascii_isgraph(character[0]);
+  static const RE2* const pattern = new RE2(R"([\p{Cc}\p{Cf}\p{Z}])");
+  return RE2::FullMatch(re2::StringPiece(character.data(), character.size()), *pattern);
 }
 
 // Returns an empty text for an intact id.
 std::string_view DescribeDamage(std::string_view id) {
-  if (HasInvisiblePadding(id)) return "starts or ends with an invisible character";
-  id = TrimTrailingWhitespace(id.substr(std::min(id.find_first_not_of(" \t"), id.size())));
   const bool has_apostrophe = id.starts_with('\'');
   id.remove_prefix(has_apostrophe ? 1 : 0);
   // A pair of apostrophes is a quotation.
@@ -98,15 +109,24 @@ bool IsClearlyIntact(std::string_view id) {
 }  // namespace
 
 std::string_view TrimInvisibleCharacters(std::string_view text) {
-  for (const std::string_view character : kInvisibleCharacters) {
-    while (text.starts_with(character)) text.remove_prefix(character.size());
-    while (text.ends_with(character)) text.remove_suffix(character.size());
+  while (!text.empty() && IsInvisibleCharacter(GetFirstCharacter(text))) {
+    text.remove_prefix(GetFirstCharacter(text).size());
+  }
+  while (!text.empty() && IsInvisibleCharacter(GetLastCharacter(text))) {
+    text.remove_suffix(GetLastCharacter(text).size());
   }
   return text;
 }
 
 Status CheckIdSpelling(std::string_view id) {
   if (IsClearlyIntact(id)) return OkStatus();
+  if (IsInvisibleCharacter(GetFirstCharacter(id)) || IsInvisibleCharacter(GetLastCharacter(id))) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the id {} starts or ends with an invisible character, such as a space or a "
+                     "line end, so it would differ from the id without it; remove the character, "
+                     "or set check_ids=false (--no-check-ids) if this is the real id",
+                     QuoteText(id));
+  }
   const std::string_view damage = DescribeDamage(id);
   if (damage.empty()) return OkStatus();
   return MakeError(StatusCode::kInvalidArgument,

@@ -8,10 +8,11 @@
 
 namespace waybill {
 
-// Removes tabs, no-break and zero-width spaces, and byte order marks from both ends.
+// Removes control, format and white-space characters from both ends.
 std::string_view TrimInvisibleCharacters(std::string_view text);
 
-// Refuses an id such as 4.20021E+33, 12345.0, 1,234,567, ="007", '007 or #N/A.
+// Refuses an id such as 4.20021E+33, 12345.0, 1,234,567, ="007", '007 or #N/A, and one that
+// TrimInvisibleCharacters would change.
 Status CheckIdSpelling(std::string_view id);
 
 // Refuses epoch milliseconds such as 1.77272E+12, which have lost digits.

@@ -26,6 +26,11 @@ StatusOr<BatchOptions> GetBatchOptions(const EndpointCall& call) {
   if (call.parameters.FindValue("decimal_comma") != nullptr) {
     options.decimal_mark = has_decimal_comma ? DecimalMark::kComma : DecimalMark::kPoint;
   }
+  ASSIGN_OR_RETURN(const bool has_escapes,
+                   call.parameters.GetChoice("backslash_escapes", {"false", "true"}));
+  if (call.parameters.FindValue("backslash_escapes") != nullptr) {
+    options.escapes = has_escapes ? CsvEscapes::kBackslash : CsvEscapes::kNone;
+  }
   ASSIGN_OR_RETURN(const bool accepts_any_id,
                    call.parameters.GetChoice("check_ids", {"true", "false"}));
   options.should_check_ids = !accepts_any_id;

@@ -15,7 +15,7 @@ constexpr proto::KeyRole kIngest = proto::KEY_ROLE_INGEST;
 constexpr proto::KeyRole kAdmin = proto::KEY_ROLE_ADMIN;
 
 constexpr std::string_view kIngestParameters[] = {"timezone", "on_invalid", "decimal_comma",
-                                                  "check_ids"};
+                                                  "check_ids", "backslash_escapes"};
 constexpr std::string_view kTimelineParameters[] = {"limit", "token", "consistency", "from",
                                                     "to",    "order", "cursor",      "timezone"};
 constexpr std::string_view kLatestParameters[] = {"token", "consistency", "to", "timezone"};

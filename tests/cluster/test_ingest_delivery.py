@@ -128,18 +128,6 @@ def test_pipeline_of_the_manual_survives_invalid_lines_and_restarts(new_cluster,
     assert_stored_once(api.export_events(), events)
 
 
-def test_csv_row_after_the_hole_of_a_truncated_file_is_rejected(api):
-    shipment_id, cells = make_shipment_id(), ["E0", "\0\0\0E1", '"\0E2"', "E3"]
-    rows = "".join(f"{cell},{shipment_id},2026-03-05T10:00:00Z\n" for cell in cells)
-    arguments = "ingest", "-", "--format=csv", "--on-invalid=report", "--endpoint", api.url
-    result = run_waybill(
-        *arguments, input_text="event_id,shipment_id,event_time\n" + rows, expected_exit_code=None
-    )
-    events = api.get_timeline(shipment_id)["events"]
-    assert {event["event_id"] for event in events} == {"E0", "\0E2", "E3"}
-    assert "line 3: the row starts with a NUL byte" in result.stderr
-
-
 def test_file_is_saved_while_a_later_fifo_has_no_producer(api, tmp_path):
     events, paths = make_batch(2), [tmp_path / "file.jsonl", tmp_path / "fifo.jsonl"]
     paths[0].write_text(encode_ndjson(events[:1]))
@@ -149,3 +137,70 @@ def test_file_is_saved_while_a_later_fifo_has_no_producer(api, tmp_path):
         paths[1].write_text(encode_ndjson(events[1:]))
         command.wait_for_exit()
     assert api.get_timeline(events[1]["shipment_id"])["events"]
+
+
+def test_rotation_during_an_ingest_skips_no_file(tmp_path):
+    rotated_path, current_path = tmp_path / "scans.1.jsonl", tmp_path / "scans.jsonl"
+    rotated_path.write_text(encode_ndjson(make_batch(5)))
+    current_path.write_text(encode_ndjson(make_batch(5)))
+    bodies = []
+
+    def rotate_at_first_request(_target, body):
+        if not bodies:
+            rotated_path.rename(tmp_path / "scans.2.jsonl")
+            current_path.rename(rotated_path)
+            current_path.touch()
+        bodies.append(body)
+        return SUCCESS_RESPONSE
+
+    with serve_responses(rotate_at_first_request) as url:
+        flags = "--batch-size=1", "--concurrency=1", "--endpoint", url
+        result = run_waybill("ingest", rotated_path, current_path, *flags, expected_exit_code=None)
+    assert result.returncode != 0 or len(bodies) == 10
+
+
+def test_stray_quote_in_a_live_csv_pipe_is_reported(api, tmp_path):
+    shipment_id = make_shipment_id()
+    lines = ["shipment_id,event_time,description\n", 'S1,2026-03-05T10:00:00Z,"fragile\n']
+    lines += [f"{shipment_id},2026-03-05T10:00:00Z,text\n"] * 100
+    arguments = "ingest", "-", "--format=csv", "--on-invalid=report", "--endpoint", api.url
+    with start_waybill(tmp_path / "ingest", *arguments) as command:
+        command.process.stdin.write("".join(lines).encode())
+        command.process.stdin.flush()
+        wait_until(
+            lambda: "line 2" in command.read_stderr() or api.get_timeline(shipment_id)["events"],
+            "a diagnostic or a later event",
+        )
+
+
+@pytest.mark.parametrize("cell", ["deli\0\0vered", '\0\0"not\ndelivered"'], ids=["inner", "quoted"])
+def test_hole_in_a_csv_pipe_stores_no_altered_event(api, cell):
+    shipment_id = make_shipment_id()
+    text = f"status,shipment_id,event_time\n{cell},{shipment_id},2026-03-05T10:00:00Z\n"
+    arguments = "ingest", "-", "--format=csv", "--on-invalid=report", "--endpoint", api.url
+    run_waybill(*arguments, input_text=text, expected_exit_code=None)
+    assert api.get_timeline(shipment_id)["events"] == []
+
+
+def test_failed_ingest_exits_while_a_later_fifo_has_no_producer(api, tmp_path):
+    paths = tmp_path / "file.csv", tmp_path / "fifo.csv"
+    paths[0].write_text("shipment_id,event_time\na,x\n")
+    os.mkfifo(paths[1])
+    with start_waybill(tmp_path / "ingest", "ingest", *paths, "--endpoint", api.url) as command:
+        wait_until(lambda: not command.is_running(), "the exit of ingest")
+
+
+def test_ingest_fails_on_a_growing_csv_file_with_a_large_unwritten_range(tmp_path):
+    path, row = tmp_path / "events.csv", "a,1772716680000,1.125\n"
+    with path.open("w", buffering=1) as file:
+        file.truncate(2 << 20)
+        file.write("shipment_id,event_time,weight_kg\n" + row * 5)
+        os.utime(path, (0, 0))
+
+        def update_modification_time(_target, _body):
+            path.touch()
+            return SUCCESS_RESPONSE
+
+        with serve_responses(update_modification_time) as url:
+            flags = "--on-invalid=report", "--batch-size=1", "--concurrency=1", "--endpoint", url
+            run_waybill("ingest", path, *flags, expected_exit_code=1)

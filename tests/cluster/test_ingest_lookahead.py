@@ -10,7 +10,7 @@ import zlib
 import pytest
 
 from harness.commands import BINARY_PATH, run_waybill, start_waybill
-from harness.events import encode_ndjson, make_shipment_id, make_timeline
+from harness.events import encode_ndjson, make_event, make_shipment_id, make_timeline
 from harness.input_formats import FILE_SUFFIXES, compress_bytes, encode_events
 from harness.mock_server import format_response, serve_responses
 from harness.waiting import TIMEOUT_SECONDS, wait_until
@@ -89,44 +89,66 @@ def test_live_pipe_stores_every_withheld_event(api, tmp_path, encoding):
 
 
 def test_live_pipe_fails_at_a_wrong_checksum(api, tmp_path):
-    """Which events are stored depends on the speed of cat, but the failure does not."""
-    text = encode_ndjson([event | {"city": "Bonn"} for event in make_timeline(2000)])
+    events = [event | {"city": "Bonn"} for event in make_timeline(2000)]
+    text = encode_ndjson(events)
     path = tmp_path / "events"
     path.write_bytes(gzip.compress(text.encode(), compresslevel=0).replace(b"Bonn", b"Conn", 1))
     result = ingest_from_cat(api, path)
     assert result.returncode == 1
     assert "invalid gzip data: a checksum does not match" in result.stderr
+    assert api.get_timeline(events[0]["shipment_id"])["events"] == []
 
 
-def test_decimal_comma_fails_a_slow_pipe_after_grouped_digits_were_sent(api, tmp_path):
-    shipment_id = make_shipment_id()
-    row = f"{shipment_id},1772716680000,"
-    with start_waybill(tmp_path / "ingest", "ingest", "-", "--endpoint", api.url) as command:
-        command.process.stdin.write(f"shipment_id,event_time,weight_kg\n{row}1.250\n".encode())
+def ingest_from_slow_pipe(api, log_prefix, first_bytes, last_bytes):
+    """Return the exit code and the standard error. last_bytes follow the command's notice."""
+    with start_waybill(log_prefix, "ingest", "-", "--endpoint", api.url) as command:
+        command.process.stdin.write(first_bytes)
         command.process.stdin.flush()
-        wait_until(lambda: api.get_timeline(shipment_id)["events"], "the first event")
-        command.process.communicate(f'{row}"12,5"\n'.encode(), timeout=TIMEOUT_SECONDS)
-        assert command.process.returncode == 1
-        assert '"1.250" is ambiguous' in command.read_stderr()
+        wait_until(lambda: "waiting: standard input: line" in command.read_stderr(), "the notice")
+        command.process.communicate(last_bytes, timeout=TIMEOUT_SECONDS)
+        return command.process.returncode, command.read_stderr()
+
+
+def test_compressed_slow_pipe_stores_no_altered_event(api, tmp_path):
+    shipment_id = make_shipment_id()
+    text = json.dumps(make_event(shipment_id, city="Bonn")) + "\n"
+    data = gzip.compress(text.encode() * 20_000, compresslevel=0).replace(b"Bonn", b"Conn", 1)
+    exit_code, stderr = ingest_from_slow_pipe(api, tmp_path / "ingest", data[:-8], data[-8:])
+    assert exit_code == 1 and "gzip -dc" in stderr
+    assert "Conn" not in [event["city"] for event in api.get_timeline(shipment_id)["events"]]
+
+
+def test_grouped_digits_from_a_slow_pipe_are_not_stored_as_a_fraction(api, tmp_path):
+    shipment_id = make_shipment_id()
+    row = f"{shipment_id},1772716680000,".encode()
+    data = b"shipment_id,event_time,weight_kg\n" + row + b"1.250\n"
+    exit_code, stderr = ingest_from_slow_pipe(api, tmp_path / "ingest", data, row + b'"12,5"\n')
+    assert exit_code == 1 and '"1.250" is ambiguous' in stderr
+    assert 1.25 not in [event["weight_kg"] for event in api.get_timeline(shipment_id)["events"]]
+
+
+def test_stated_decimal_mark_sends_the_events_of_an_open_pipe(api, tmp_path):
+    events = [event | {"weight_kg": 1.125} for event in make_timeline(3)]
+    arguments = "ingest", "-", "--decimal-point", "--endpoint", api.url
+    with start_waybill(tmp_path / "ingest", *arguments) as command:
+        command.process.stdin.write(encode_events(events, "csv").encode())
+        command.process.stdin.flush()
+        wait_until(
+            lambda: api.get_timeline(events[0]["shipment_id"])["events"] == events, "the events"
+        )
 
 
 @pytest.mark.parametrize("is_compressed", [False, True])
-def test_withheld_events_of_an_open_pipe_are_sent(api, tmp_path, is_compressed):
+def test_withheld_events_of_a_slow_pipe_are_sent_once_verified(api, tmp_path, is_compressed):
     events = [event | {"weight_kg": 1.125} for event in make_timeline(3)]
     data, trailer = encode_events(events, "csv").encode(), b""
     if is_compressed:
         compressor = zlib.compressobj(wbits=zlib.MAX_WBITS + 16)
         data = compressor.compress(data) + compressor.flush(zlib.Z_SYNC_FLUSH)
         trailer = compressor.flush()
-    with start_waybill(tmp_path / "ingest", "ingest", "-", "--endpoint", api.url) as command:
-        command.process.stdin.write(data)
-        command.process.stdin.flush()
-        wait_until(
-            lambda: api.get_timeline(events[0]["shipment_id"])["events"] == events, "the events"
-        )
-        command.process.stdin.write(trailer)
-        command.process.stdin.close()
-        command.wait_for_exit()
+    exit_code, stderr = ingest_from_slow_pipe(api, tmp_path / "ingest", data, trailer)
+    assert exit_code == 0, stderr
+    assert api.get_timeline(events[0]["shipment_id"], consistency="strong")["events"] == events
 
 
 @pytest.mark.parametrize(
@@ -152,7 +174,8 @@ def test_last_row_of_a_growing_csv_file_is_not_sent_truncated(tmp_path, offset, 
     with serve_responses(complete_file) as url:
         flags = "--batch-size=1", "--concurrency=1", "--endpoint", url
         result = run_waybill("ingest", path, *flags, expected_exit_code=1)
-    assert "line 6: the file is still being written" in result.stderr
+    expected_cause = "a range of NUL bytes" if padding else "the file is still being written"
+    assert f"line 6: {expected_cause}" in result.stderr
     assert all(body.endswith(b"Bonn\n") for body in bodies)
 
 
@@ -195,6 +218,17 @@ def test_file_that_is_overwritten_during_ingest_gives_no_joined_event(tmp_path, 
 
     with serve_responses(change_file) as url:
         flags = "--batch-size=1000", "--concurrency=1", "--endpoint", url
-        result = run_waybill("ingest", path, *flags, expected_exit_code=int(mode == "w"))
-    assert ("while it was read" in result.stderr) == (mode == "w")
-    assert rows == ({old_row} if mode == "w" else {old_row, new_row})
+        result = run_waybill("ingest", path, *flags, expected_exit_code=1)
+    assert "while it was read" in result.stderr
+    assert rows == {old_row}
+
+
+@pytest.mark.parametrize("is_pipe", [False, True])
+def test_nul_range_in_ndjson_fails_the_command_after_the_other_lines(api, tmp_path, is_pipe):
+    events, path = make_timeline(2), tmp_path / "events.ndjson"
+    text = encode_ndjson(events[:1]) + "\0" * 4096 + "\n" + encode_ndjson(events[1:])
+    path.write_text(text)
+    arguments = "ingest", "-" if is_pipe else path, "--on-invalid=report", "--endpoint", api.url
+    result = run_waybill(*arguments, input_text=text if is_pipe else "", expected_exit_code=1)
+    assert "line 2: a range of NUL bytes" in result.stderr
+    assert api.get_timeline(events[0]["shipment_id"], consistency="strong")["events"] == events

@@ -1,17 +1,14 @@
 """Open bugs in the input formats, access control and the write path. The README lists them."""
 
 import contextlib
-import gzip
 import json
 import os
 import shutil
 import socket
 import subprocess
-import time
 import unittest.mock
 
 from harness.api import Api, build_timeline_path, retry_request
-from harness.commands import start_waybill
 from harness.events import make_event
 from harness.known_issues import mark_known_issue
 from harness.proxies import start_nginx_with_lost_reply, start_proxy
@@ -76,31 +73,6 @@ def test_export_that_breaks_at_a_line_end_shows_over_http_1_0(new_cluster, tmp_p
                 client.sendall(b"GET /v1/export?consistency=strong HTTP/1.0\r\n\r\n")
                 header, _, body = client.makefile("rb").read().partition(b"\r\n\r\n")
     assert b" 200 " not in header or not body.endswith(b"\n") or body.count(b"\n") == 2
-
-
-def ingest_from_slow_pipe(api, log_prefix, first_bytes, last_bytes):
-    with start_waybill(log_prefix, "ingest", "-", "--endpoint", api.url) as command:
-        command.process.stdin.write(first_bytes)
-        command.process.stdin.flush()
-        time.sleep(2)
-        command.process.communicate(last_bytes, timeout=60)
-
-
-@mark_known_issue("the events of a slow pipe are due before their checksum arrives")
-def test_compressed_slow_pipe_stores_no_altered_event(new_cluster, tmp_path):
-    new_cluster.bring_up("--shards", 1)
-    api, text = new_cluster.get_api(), json.dumps(make_event("a") | {"city": "Bonn"}) + "\n"
-    data = gzip.compress(text.encode() * 20_000, compresslevel=0).replace(b"Bonn", b"Conn", 1)
-    ingest_from_slow_pipe(api, tmp_path / "ingest", data[:-8], data[-8:])
-    assert "Conn" not in [event["city"] for event in api.export_events()]
-
-
-@mark_known_issue("the events of a slow pipe are due before its later rows arrive")
-def test_grouped_digits_from_a_slow_pipe_are_not_stored_as_a_fraction(new_cluster, tmp_path):
-    new_cluster.bring_up("--shards", 1)
-    api, data = new_cluster.get_api(), b"shipment_id,event_time,weight_kg\na,1772716680000,1.250\n"
-    ingest_from_slow_pipe(api, tmp_path / "ingest", data, b'b,1772716680000,"12,5"\n')
-    assert 1.25 not in [event["weight_kg"] for event in api.export_events()]
 
 
 @mark_known_issue("the receipt has expired, and nginx does not mark a request as a repetition")

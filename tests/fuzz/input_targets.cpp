@@ -18,7 +18,8 @@ bool FuzzCsvBatch(std::string_view input) {
   const uint8_t mode = ConsumeModeByte(input);
   BatchOptions options{
       .format = BatchFormat::kCsv,
-      .decimal_mark = (mode & 1) != 0 ? DecimalMark::kComma : DecimalMark::kUnstated};
+      .decimal_mark = (mode & 1) != 0 ? DecimalMark::kComma : DecimalMark::kUnstated,
+      .escapes = CsvEscapes(mode / 2 % 3)};
   const auto strict_batch = ParseBatch(input, options);
   options.should_report_invalid = true;
   const auto batch = ParseBatch(input, options);
@@ -37,7 +38,8 @@ bool FuzzCsvBatch(std::string_view input) {
 
 std::vector<std::string> MakeCsvSeeds() {
   return {'\0' + std::string(kSampleCsv), '\0' + EncodeUnicode(kSampleCsv),
-          "\1shipment_id\tevent_time\tweight_kg\ra\t1772716680000\t1,250\r"};
+          "\1shipment_id\tevent_time\tweight_kg\ra\t1772716680000\t1,250\r",
+          "\4shipment_id\tevent_time\tcity\tnote\na\t1772716680000\td\\'A\\\nb\\t\t\\N\n"};
 }
 
 // Bit 0 of the mode selects the encoding. Bit 1 says that the input is text to compress, which
@@ -112,7 +114,8 @@ bool FuzzRecordReader(std::string_view input) {
       BatchFormat::kNdjson, BatchFormat::kJson, BatchFormat::kCsv, std::nullopt};
   const uint8_t mode = ConsumeModeByte(input);
   // How much a decompressor emits before it notices damage depends on the chunks.
-  if (input.starts_with('\x1f') || input.starts_with('\x28') || input.starts_with('\x50')) {
+  if (input.starts_with('\x1f') || input.starts_with('\x28') ||
+      input.substr(std::min<size_t>(input.size(), 1)).starts_with("\x2a\x4d\x18")) {
     return false;
   }
   std::array listings = {ListRecords(input, kFormats[mode % 4]),

@@ -1,8 +1,5 @@
 #include "cli/client/batch_reader.h"
 
-#include <algorithm>
-#include <span>
-
 #include "event/event_limits.h"
 
 namespace waybill {
@@ -18,52 +15,25 @@ constexpr std::string_view kNdjsonPrefix = "  ";
 
 }  // namespace
 
-const RecordPosition& PositionMap::FindPosition(uint64_t body_line) const {
-  const auto next = std::ranges::upper_bound(entries_.begin() + 1, entries_.end(), body_line, {},
-                                             [](const auto& entry) { return entry.first; });
-  return std::prev(next)->second;
-}
-
-PositionMap PositionMap::SplitOff(size_t index) {
-  PositionMap tail;
-  const uint64_t skipped_line_count = entries_[index].first - entries_.front().first;
-  for (const auto& [body_line, position] : std::span(entries_).subspan(index)) {
-    tail.AddRecord(body_line - skipped_line_count, position);
-  }
-  entries_.resize(index);
-  return tail;
-}
-
-InputBatch InputBatch::SplitOffHalf() {
-  const size_t index = record_offsets.size() / 2;
-  const size_t prefix_size = record_offsets.front();
-  const size_t split_offset = record_offsets[index];
-  InputBatch tail{.format = format,
-                  .body = body.substr(0, prefix_size) + body.substr(split_offset),
-                  .positions = positions.SplitOff(index)};
-  for (const size_t offset : std::span(record_offsets).subspan(index)) {
-    tail.record_offsets.push_back(offset - split_offset + prefix_size);
-  }
-  record_offsets.resize(index);
-  body.resize(split_offset);
-  if (format == BatchFormat::kJson) body.replace(body.rfind(','), std::string::npos, "]");
-  return tail;
-}
-
-BatchReader::BatchReader(FileDescriptor file, std::string name, std::optional<BatchFormat> format,
-                         size_t max_event_count, DecimalMark decimal_mark)
-    : input_(std::move(file), name, format, decimal_mark),
+BatchReader::BatchReader(std::unique_ptr<InputSource> source, std::string name,
+                         const InputDialect& dialect, size_t max_event_count)
+    : source_(std::move(source)),
+      verifier_(*source_, dialect),
       name_(std::move(name)),
       max_event_count_(max_event_count),
-      decimal_mark_(decimal_mark),
-      reader_(format, std::nullopt, InputLookahead::kMaxWindowSize) {}
+      reader_(dialect.format, std::nullopt, kMaxFileZstdWindowSize, dialect.escapes) {
+  if (source_->IsStream()) reader_.RetainRecordText();
+}
 
 StatusOr<InputBatch> BatchReader::ReadBatch() {
   InputBatch batch;
-  if (error_.ok()) error_ = FillBatch(batch);
-  if (batch.positions.GetRecordCount() == 0 || point_check_.HasFailed()) RETURN_IF_ERROR(error_);
-  if (!batch.body.empty()) batch.body += batch.format == BatchFormat::kJson ? ']' : '\n';
-  last_body_size_ = batch.body.size();
+  if (error_.ok()) error_ = AddContext(FillBatch(batch), name_);
+  if (batch.positions.GetRecordCount() == 0) {
+    RETURN_IF_ERROR(error_);
+    return batch;
+  }
+  batch.body += batch.format == BatchFormat::kJson ? ']' : '\n';
+  if (batch.event_error.ok()) last_body_size_ = batch.body.size();
   return batch;
 }
 
@@ -71,21 +41,63 @@ uint64_t BatchReader::GetNextLine() const {
   return record_ ? record_->position.line : reader_.GetLine();
 }
 
+std::string BatchReader::DescribeWithheldInput() const {
+  std::string_view cause;
+  if (record_) {
+    cause =
+        "a cell such as 1.250 is ambiguous until the input ends; to send it and the later rows at "
+        "once, state --decimal-point or --decimal-comma";
+  } else if (verifier_.GetEncoding() && verifier_.GetUnverifiedSize() > 0) {
+    cause =
+        "the checksum of the gzip member or zstd frame has not arrived; to send its events "
+        "unverified, pipe the input through gzip -dc or zstd -dc";
+  } else if (reader_.IsWithinMultilineCell()) {
+    cause = "a cell spans lines and has no end yet; look for a stray quote";
+  }
+  return cause.empty() ? "" : fmt::format("{}: line {}: {}", name_, GetNextLine(), cause);
+}
+
+void BatchReader::CloseSource() {
+  source_->Close();
+  is_closed_ = true;
+  if (record_) error_ = OkStatus();  // VerifyRecord has failed, and reader_ can continue.
+}
+
+StatusOr<std::string> BatchReader::TakeUnparsedText() {
+  WAYBILL_CHECK(is_closed_);
+  // The header of an input without rows may be the one that is unreadable.
+  const bool has_failed_header = !error_.ok() && reader_.GetLine() == 1 && reader_.HasCsvHeader();
+  std::string text = reader_.TakeRetainedText();
+  if (has_failed_header) text += reader_.GetCsvHeader().text;
+  error_ = OkStatus();
+  while (text.empty()) {
+    const bool is_last = verifier_.IsFinished() && verifier_.GetVerifiedSize() == 0;
+    if (reader_.IsAtEnd()) break;
+    if (!reader_.DecodeInput(undecoded_bytes_, is_last)) RETURN_IF_ERROR(ReadSource(Deadline()));
+    text = reader_.TakeRetainedText();
+  }
+  return text;
+}
+
+std::string BatchReader::FormatCsvHeader() const {
+  return reader_.HasCsvHeader() ? reader_.GetCsvHeader().FormatLines() : "";
+}
+
 Status BatchReader::FillBatch(InputBatch& batch) {
   const Deadline deadline = steady_clock::now() + kMaxBatchDelay;
-  while (!IsBatchFull(batch)) {
+  while (!IsBatchFull(batch) && batch.event_error.ok()) {
     RETURN_IF_ERROR(ReadRecord(deadline));
     if (!record_) break;
-    // The unwritten range of a growing file must end the input instead of being one rejection.
-    if (!record_->text.empty()) RETURN_IF_ERROR(CheckRowEnd(*record_));
+    ASSIGN_OR_RETURN(const bool is_verified, VerifyRecord(*record_, deadline));
+    if (!is_verified) break;
     if (const Status status = ValidateRecord(*record_); !status.ok()) {
+      if (is_closed_) return status;
       if (!batch.body.empty()) break;
-      batch.positions.AddRecord(1, record_->position);
       batch.event_error = status;
-      record_.reset();
-      break;
+      if (record_->text.empty() && source_->IsStream()) {
+        record_->text = reader_.GetRetainedText().substr(0, record_->size);
+      }
     }
-    RETURN_IF_ERROR(CheckDecimalMarks(*record_));
     AppendRecord(*record_, batch);
     record_.reset();
   }
@@ -95,71 +107,57 @@ Status BatchReader::FillBatch(InputBatch& batch) {
 Status BatchReader::ReadRecord(Deadline deadline) {
   while (!record_) {
     Record record;
-    const StatusOr<bool> has_record = reader_.ReadRecord(record);
-    if (!has_record.ok()) return AddContext(has_record.status(), name_);
-    if (*has_record) {
+    ASSIGN_OR_RETURN(const bool has_record, reader_.ReadRecord(record));
+    if (has_record) {
       record_ = record;
     } else if (reader_.IsAtEnd() || steady_clock::now() >= deadline) {
       is_at_end_ = reader_.IsAtEnd();
       break;
-    } else if (!reader_.DecodeInput(undecoded_bytes_, is_file_at_end_)) {
-      RETURN_IF_ERROR(ReadFile(deadline));
+    } else if (!reader_.DecodeInput(undecoded_bytes_, has_last_bytes_)) {
+      RETURN_IF_ERROR(AddNextLine(ReadSource(deadline)));
     }
   }
   return OkStatus();
 }
 
-Status BatchReader::ReadFile(Deadline deadline) {
-  if (input_.IsAtEnd()) {
-    is_file_at_end_ = true;
-    const RecordPosition position{.line = reader_.GetLine()};
-    return AddContext(AddContext(input_.GetDecompressionStatus(), position.FormatText()), name_);
+Status BatchReader::ReadSource(Deadline deadline) {
+  if (verifier_.GetVerifiedSize() == 0) {
+    if (!verifier_.IsFinished()) return verifier_.ReadAhead(deadline);
+    has_last_bytes_ = true;
+    return verifier_.GetDecompressionStatus();
   }
   bytes_.erase(0, bytes_.size() - undecoded_bytes_.size());
-  ASSIGN_OR_RETURN(const size_t size, input_.AppendBytes(deadline, bytes_));
+  const Status status = verifier_.TakeVerifiedBytes(bytes_);
   undecoded_bytes_ = bytes_;
-  read_byte_count_ += size;
-  return OkStatus();
+  return status;
+}
+
+StatusOr<bool> BatchReader::VerifyRecord(const Record& record, Deadline deadline) {
+  if (reader_.GetFormat() != BatchFormat::kCsv) return true;
+  const DecimalMarkScan& scan = verifier_.GetDecimalMarkScan();
+  while (!is_closed_ && scan.IsUndecided(record.position.line)) {
+    if (steady_clock::now() >= deadline) return false;
+    RETURN_IF_ERROR(AddNextLine(verifier_.ReadAhead(deadline)));
+  }
+  if (!is_closed_) RETURN_IF_ERROR(scan.CheckLine(record.position.line));
+  // Unlike JSON, a row with a truncated last cell looks valid.
+  if (record.is_unterminated) RETURN_IF_ERROR(AddNextLine(source_->CheckUnterminatedRow()));
+  return true;
 }
 
 Status BatchReader::ValidateRecord(const Record& record) const {
+  // reader_ has checked a CSV row. In JSON, the records after the range are still delimited.
+  if (reader_.GetFormat() != BatchFormat::kCsv) {
+    const Status status = record.CheckNoNulRange();
+    if (!status.ok()) return absl::DataLossError(status.message());
+  }
   if (record.text.empty()) return record.MakeSizeError();
-  // A producer without O_APPEND leaves a hole before its first row after a truncation.
-  if (record.text.starts_with('\0') && reader_.GetFormat() == BatchFormat::kCsv &&
-      !reader_.GetCsvHeader().marker_index) {
-    return absl::InvalidArgumentError(
-        "the row starts with a NUL byte, as after a copytruncate rotation; remove those bytes, or "
-        "quote the cell to store them");
+  // A producer that is stopped leaves such a line, which must not fail the batch of earlier ones.
+  if (source_->IsStream() && reader_.GetFormat() == BatchFormat::kNdjson &&
+      record.is_unterminated && record.text.starts_with('{') && !record.text.ends_with('}')) {
+    return absl::InvalidArgumentError("invalid JSON: the pipe has ended within this object");
   }
   return OkStatus();
-}
-
-// A pipe also ends when its producer dies, and a CSV row with a truncated last cell looks valid.
-// A last quote may be half of an escaped one, and a compressor ends its stream normally then.
-Status BatchReader::CheckRowEnd(const Record& record) const {
-  const bool lacks_line_end = reader_.IsAtEnd() && reader_.GetUnreadSize() == 0;
-  // The unwritten ranges of a preallocated file read as NUL bytes, which join two partial rows.
-  const bool may_have_gap =
-      input_.IsRegularFile() && record.text.find('\0') != std::string_view::npos;
-  if (reader_.GetFormat() != BatchFormat::kCsv || !(lacks_line_end || may_have_gap))
-    return OkStatus();
-  if (input_.IsRegularFile()) {
-    if (!input_.IsFileGrowing()) return OkStatus();
-    return MakeError(StatusCode::kAborted,
-                     "{}: {}: the file is still being written, so this row may be truncated; "
-                     "ingest it again once it is complete",
-                     name_, record.position.FormatText());
-  }
-  return MakeError(StatusCode::kInvalidArgument,
-                   "{}: {}: the pipe has ended without a line end, so this row may be truncated; "
-                   "if it is complete, append a line end or pass the file by its name",
-                   name_, record.position.FormatText());
-}
-
-Status BatchReader::CheckDecimalMarks(const Record& record) {
-  Status status = CheckRecordDecimalMarks(reader_, record, decimal_mark_, point_check_).status();
-  if (point_check_.HasAmbiguousPoint()) status.Update(input_.GetDecimalMarkStatus());
-  return AddContext(status, name_);
 }
 
 // Each record starts a line of the body.
@@ -171,7 +169,6 @@ void BatchReader::AppendRecord(const Record& record, InputBatch& batch) {
     if (batch.format == BatchFormat::kJson) batch.body += '[';
     if (batch.format == BatchFormat::kNdjson) batch.body += kNdjsonPrefix;
     if (batch.format == BatchFormat::kCsv) {
-      batch.is_marked_csv = reader_.GetCsvHeader().marker_index.has_value();
       batch.body += reader_.GetCsvHeader().FormatLines();
       body_line_ += reader_.GetCsvHeader().GetFormattedLineCount();
     }
@@ -189,6 +186,10 @@ bool BatchReader::IsBatchFull(const InputBatch& batch) const {
   return event_count >= max_event_count_ || batch.body.size() >= kTargetBatchBytes ||
          (batch.format == BatchFormat::kCsv &&
           event_count * reader_.GetCsvHeader().text.size() >= kMaxRepeatedHeaderBytes);
+}
+
+Status BatchReader::AddNextLine(const Status& error) const {
+  return error.ok() ? error : AddContext(error, RecordPosition{.line = GetNextLine()}.FormatText());
 }
 
 }  // namespace waybill

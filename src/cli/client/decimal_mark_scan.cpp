@@ -1,23 +1,21 @@
 #include "cli/client/decimal_mark_scan.h"
 
 namespace waybill {
+namespace {
 
-StatusOr<bool> CheckRecordDecimalMarks(const RecordReader& reader, const Record& record,
-                                       DecimalMark stated_mark, AssumedPointCheck& check) {
-  if (reader.GetFormat() != BatchFormat::kCsv ||
-      !AssumedPointCheck::IsNeeded(reader.GetCsvHeader(), stated_mark)) {
-    return false;
-  }
-  const auto cells = reader.GetCsvCells();
-  if (!cells.ok()) return true;  // The node reports a row that cannot be split.
-  const Status status = check.AddRow(reader.GetCsvHeader(), *cells);
-  if (!status.ok()) return AddContext(status, record.position.FormatText());
-  return true;
+Status MakeUndecidedError(const Status& cause, uint64_t ambiguous_line) {
+  return MakeError(cause.code(),
+                   "{}; the rows from line {} on were not sent, because the unread ones decide "
+                   "whether a cell such as 1.250 is a fraction",
+                   cause, ambiguous_line);
 }
 
-DecimalMarkScan::DecimalMarkScan(std::optional<BatchFormat> format, DecimalMark stated_mark) {
-  if (stated_mark == DecimalMark::kUnstated) {
-    reader_.emplace(format, ContentEncoding::kIdentity, /*max_window_size=*/0);
+}  // namespace
+
+DecimalMarkScan::DecimalMarkScan(const InputDialect& dialect) {
+  if (dialect.decimal_mark == DecimalMark::kUnstated) {
+    reader_.emplace(dialect.format, ContentEncoding::kIdentity, /*max_window_size=*/0,
+                    dialect.escapes);
   }
 }
 
@@ -27,16 +25,32 @@ void DecimalMarkScan::AddBytes(std::string_view bytes, bool is_last) {
   }
 }
 
+void DecimalMarkScan::AbortScan(const Status& cause) {
+  if (ambiguous_line_) status_.Update(MakeUndecidedError(cause, *ambiguous_line_));
+  reader_.reset();
+}
+
 bool DecimalMarkScan::CheckDecodedRecords() {
   for (Record record;;) {
     const StatusOr<bool> has_record = reader_->ReadRecord(record);
-    // Such an error is reported after the events before it have been saved.
-    if (!has_record.ok()) return false;
+    if (!has_record.ok()) {
+      AbortScan(has_record.status());
+      return false;
+    }
     if (!*has_record) return !reader_->IsAtEnd();
-    const StatusOr<bool> is_needed =
-        CheckRecordDecimalMarks(*reader_, record, DecimalMark::kUnstated, check_);
-    status_ = is_needed.status();
-    if (!is_needed.value_or(false)) return false;
+    if (reader_->GetFormat() != BatchFormat::kCsv ||
+        !AssumedPointCheck::IsNeeded(reader_->GetCsvHeader(), DecimalMark::kUnstated)) {
+      return false;
+    }
+    if (ambiguous_line_ && record.is_unterminated) unterminated_line_ = record.position.line;
+    const auto cells = reader_->GetCsvCells();
+    if (!cells.ok()) continue;  // The node reports a row that cannot be split.
+    const Status status = check_.AddRow(reader_->GetCsvHeader(), *cells);
+    if (!ambiguous_line_ && check_.HasAmbiguousPoint()) ambiguous_line_ = record.position.line;
+    if (!status.ok()) {
+      status_ = AddContext(status, record.position.FormatText());
+      return false;
+    }
   }
 }
 

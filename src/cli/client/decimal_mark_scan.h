@@ -3,35 +3,39 @@
 #include <optional>
 #include <string_view>
 
-#include "event/csv_values.h"
+#include "cli/client/input_dialect.h"
 #include "event/record_reader.h"
 
 namespace waybill {
-
-// Adds record, the last one of reader, to check. Returns false if the input needs no such check.
-StatusOr<bool> CheckRecordDecimalMarks(const RecordReader& reader, const Record& record,
-                                       DecimalMark stated_mark, AssumedPointCheck& check);
 
 // Applies AssumedPointCheck to an input ahead of its batches, so that a weight such as 1.250 is not
 // saved before a later batch shows a decimal comma.
 class DecimalMarkScan {
  public:
-  // format is as in RecordReader.
-  DecimalMarkScan(std::optional<BatchFormat> format, DecimalMark stated_mark);
+  explicit DecimalMarkScan(const InputDialect& dialect);
 
   // bytes are uncompressed. is_last says that none follow them.
   void AddBytes(std::string_view bytes, bool is_last);
-  // Whether a later row can still show that one of the added rows would be misread.
-  bool IsUndecided() const { return reader_ && check_.HasAmbiguousPoint(); }
-  // An error, with its line, if the input has both decimal marks.
-  const Status& GetStatus() const { return status_; }
+  // The rest of the input is unreadable, so an ambiguous cell fails with cause.
+  void AbortScan(const Status& cause);
+
+  // The line of a last row without a line end, if the result of the scan relies on its being last.
+  std::optional<uint64_t> GetUnterminatedLine() const { return unterminated_line_; }
+  // Whether a later row can still show that the added row at line would be misread.
+  bool IsUndecided(uint64_t line) const { return reader_ && DependsOnMark(line); }
+  // Fails if the row at line would be misread, or the scan has ended before it could tell.
+  Status CheckLine(uint64_t line) const { return DependsOnMark(line) ? status_ : OkStatus(); }
 
  private:
+  // The rows after an ambiguous one wait too, to keep the order of the input.
+  bool DependsOnMark(uint64_t line) const { return ambiguous_line_ && line >= *ambiguous_line_; }
   // Returns whether the scan continues.
   bool CheckDecodedRecords();
 
   std::optional<RecordReader> reader_;  // Until the scan ends.
   AssumedPointCheck check_;
+  std::optional<uint64_t> ambiguous_line_;  // The first one.
+  std::optional<uint64_t> unterminated_line_;
   Status status_;
 };
 

@@ -1,11 +1,10 @@
 #include "cli/client/ingest.h"
 
 #include <absl/strings/ascii.h>
-#include <fcntl.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
+#include <deque>
 #include <filesystem>
 #include <functional>
 #include <list>
@@ -14,24 +13,38 @@
 #include "cli/client/batch_reader.h"
 #include "cli/client/ingest_report.h"
 #include "cli/client/tie_keys.h"
+#include "cli/client/unsent_input.h"
 #include "cli/run_task.h"
 #include "gateway/http_message.h"
 
 namespace waybill {
 namespace {
 
-constexpr std::string_view kStandardInputPath = "-";
 constexpr Duration kProgressInterval = 1s;
+constexpr Duration kFirstNoticeDelay = 1s;
+constexpr Duration kNoticeInterval = 30s;
+constexpr Duration kSignalPollInterval = 100ms;
+// For the requests in flight after a signal. A service manager may send SIGKILL after 10 s.
+constexpr Duration kStopTimeout = 3s;
 
-std::string GetInputName(const std::string& path) {
-  return path == kStandardInputPath ? "standard input" : path;
-}
-
-StatusOr<FileDescriptor> OpenInput(const std::string& path) {
-  if (path != kStandardInputPath) return OpenFileDescriptor(path, O_RDONLY);
-  const int descriptor = fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0);
-  if (descriptor < 0) return MakeSystemError("read", GetInputName(path));
-  return FileDescriptor(descriptor);
+// Unlike with InstallStopFlag, no signal that can be caught ends the process before it has saved
+// its input, not even a repeated one: timeout(1) signals both its child and its process group.
+const std::atomic<bool>& InstallStreamStopFlag() {
+  static std::atomic<bool> is_stop_requested;
+  struct sigaction action{};
+  action.sa_handler = [](int /*signal_number*/) { is_stop_requested = true; };
+  action.sa_flags = SA_RESTART;
+  for (const int signal_number :
+       {SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGXCPU, SIGPWR}) {
+    struct sigaction inherited{};
+    sigaction(signal_number, nullptr, &inherited);
+    const bool is_under_nohup = signal_number == SIGHUP && inherited.sa_handler == SIG_IGN;
+    if (!is_under_nohup) sigaction(signal_number, &action, nullptr);
+  }
+  // The writes that would raise these fail instead.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  return is_stop_requested;
 }
 
 // Returns nothing if the contents must select the format.
@@ -46,143 +59,213 @@ std::optional<BatchFormat> SelectFormat(const IngestOptions& options, const std:
   return std::nullopt;
 }
 
-// Fails if an input cannot be read. Returns 0 unless every input is a regular file.
-StatusOr<uint64_t> MeasureInputs(const std::vector<std::string>& paths) {
+// Returns 0 unless every input is a regular file.
+uint64_t GetTotalSize(const std::vector<InputFile>& files) {
   uint64_t total_size = 0;
-  bool has_stream = false;
-  for (const std::string& path : paths) {
-    struct stat status{};
-    if (path == kStandardInputPath
-            ? fstat(STDIN_FILENO, &status) != 0
-            : access(path.c_str(), R_OK) != 0 || stat(path.c_str(), &status) != 0) {
-      return MakeSystemError("read", GetInputName(path));
-    }
-    if (S_ISDIR(status.st_mode)) {
-      return MakeError(StatusCode::kInvalidArgument, "{} is a directory", GetInputName(path));
-    }
-    has_stream |= !S_ISREG(status.st_mode);
-    total_size += status.st_size;
+  for (const InputFile& file : files) {
+    if (file.IsStream()) return 0;
+    total_size += file.status.st_size;
   }
-  return has_stream ? 0 : total_size;
+  return total_size;
 }
 
-// A node that would store altered copies of a marked file refuses the parameter check_ids.
-std::string FormatTarget(const IngestOptions& options, bool has_marked_csv) {
+std::string FormatTarget(const IngestOptions& options) {
   const DecimalMark mark = options.decimal_mark;
+  const CsvEscapes escapes = options.escapes;
   return AddQueryParameters(
       "/v1/events",
       {{"timezone", options.timezone},
        {"on_invalid", options.on_invalid},
        {"decimal_comma",
         mark == DecimalMark::kUnstated ? "" : fmt::to_string(mark == DecimalMark::kComma)},
-       {"check_ids",
-        options.accepts_any_id || has_marked_csv ? fmt::to_string(!options.accepts_any_id) : ""}});
+       {"backslash_escapes",
+        escapes == CsvEscapes::kUnstated ? "" : fmt::to_string(escapes == CsvEscapes::kBackslash)},
+       {"check_ids", options.accepts_any_id ? "false" : ""}});
 }
 
 // A zone that this host lacks makes local times invalid for TieKeys. The node reports a wrong name.
 BatchOptions MakeBatchOptions(const IngestOptions& options) {
-  BatchOptions batch_options{.decimal_mark = options.decimal_mark};
+  BatchOptions batch_options{.decimal_mark = options.decimal_mark, .escapes = options.escapes};
   if (const auto zone = LoadTimeZone(options.timezone); zone.ok()) batch_options.time_zone = *zone;
   return batch_options;
 }
 
+// A batch from its reading until the cluster has confirmed it.
+struct PendingBatch {
+  size_t file_index = 0;
+  TieKeys keys;
+  std::deque<InputBatch> pieces;        // Those not confirmed. A proxy's 413 halves the first.
+  std::optional<BatchOutcome> outcome;  // Of the first piece, while it is in flight.
+
+  BatchSource GetSource() const { return {file_index, pieces.front().positions}; }
+};
+
 class Ingester {
  public:
-  Ingester(Runtime& runtime, HttpClient& client, const IngestOptions& options, uint64_t total_size,
-           IngestReport& report)
+  Ingester(Runtime& runtime, HttpClient& client, const IngestOptions& options,
+           const std::vector<InputFile>& files, IngestReport& report)
       : runtime_(runtime),
         client_(client),
         options_(options),
+        files_(files),
         report_(report),
-        stop_flag_(InstallStopFlag()),
-        target_(FormatTarget(options, /*has_marked_csv=*/false)),
+        stop_flag_(std::ranges::any_of(files, &InputFile::IsStream) ? InstallStreamStopFlag()
+                                                                    : InstallStopFlag()),
+        target_(FormatTarget(options)),
         batch_options_(MakeBatchOptions(options)),
-        total_size_(total_size) {}
+        total_size_(GetTotalSize(files)),
+        unsent_writer_(options.unsent_directory) {}
 
   Task<> SendInputs() {
     scope_.Spawn(ReportProgress());
-    for (size_t index = 0; index < options_.paths.size() && !report_.HasFailed(); ++index) {
-      InputPosition position{.file_index = index};
+    scope_.Spawn(CancelRequestsAfterSignal());
+    InputPosition position;
+    for (size_t index = 0; index < files_.size() && !report_.HasFailed(); ++index) {
+      position = {.file_index = index};
       const Status status = co_await SendInput(position);
       if (!status.ok()) report_.AddFailure(position, status);
     }
-    while (!in_flight_keys_.empty()) co_await completion_.Wait();
+    const bool has_remainder =
+        report_.HasFailed() && reader_ && files_[position.file_index].IsStream();
+    if (has_remainder) reader_->CloseSource();
+    while (in_flight_count_ > 0) co_await completion_.Wait();
     ClearProgressLine();
+    for (const PendingBatch& batch : pending_batches_) {
+      if (!files_[batch.file_index].IsStream()) continue;
+      for (const InputBatch& piece : batch.pieces)
+        unsent_writer_.SaveBatch(batch.file_index, piece);
+    }
+    if (has_remainder) {
+      const Status status = unsent_writer_.SaveRemainder(position.file_index, *reader_);
+      if (!status.ok()) PrintError(AddContext(status, "the unsent input is incomplete"));
+    }
+    report_.SetUnsentFiles(unsent_writer_.SyncFiles());
   }
 
  private:
   // Advances position to the first line that has not been sent.
   Task<Status> SendInput(InputPosition& position) {
-    const std::string& path = options_.paths[position.file_index];
-    // The open of a FIFO blocks until it has a producer.
-    CO_ASSIGN_OR_RETURN(
-        FileDescriptor file,
-        co_await RunOnWorker(runtime_.workers, Lane::kRead, [&path] { return OpenInput(path); }));
-    const auto reader = std::make_shared<BatchReader>(std::move(file), GetInputName(path),
-                                                      SelectFormat(options_, path),
-                                                      options_.batch_size, options_.decimal_mark);
+    const InputFile& file = files_[position.file_index];
+    reader_.reset();
+    CO_ASSIGN_OR_RETURN(auto source, co_await RunOnWorker(runtime_.workers, Lane::kRead, [&file] {
+                          return OpenInputSource(file);
+                        }));
+    reader_ = std::make_unique<BatchReader>(
+        std::move(source), file.name,
+        InputDialect{SelectFormat(options_, file.path), options_.decimal_mark, options_.escapes},
+        options_.batch_size);
     const uint64_t previous_size = read_size_;
-    while (!reader->IsAtEnd()) {
-      position.line_number = reader->GetNextLine();
+    TimePoint notice_time = runtime_.clock.GetTime() + kFirstNoticeDelay;
+    while (!reader_->IsAtEnd() && !report_.HasFailed()) {
+      position.line_number = reader_->GetNextLine();
       CO_ASSIGN_OR_RETURN(InputBatch batch,
-                          co_await RunOnWorker(runtime_.workers, Lane::kRead,
-                                               [reader] { return reader->ReadBatch(); }));
-      read_size_ = previous_size + reader->GetReadByteCount();
-      if (batch.is_marked_csv) target_ = FormatTarget(options_, /*has_marked_csv=*/true);
-      batch_options_.format = batch.format;
-      TieKeys keys(batch.body, batch_options_);
-      while (!CanSendBatch(keys)) co_await completion_.Wait();
-      if (stop_flag_) co_return MakeError(StatusCode::kAborted, "interrupted");
-      if (report_.HasFailed()) break;
-      if (!batch.event_error.ok()) {
-        report_.AddInvalidEvent({position.file_index, std::move(batch.positions)},
-                                batch.event_error, options_.on_invalid == "report");
-      } else if (!batch.body.empty()) {
-        scope_.Spawn(SendBatch(position.file_index, std::move(batch), std::move(keys)));
+                          co_await RunOnWorker(runtime_.workers, Lane::kRead, [&reader = *reader_] {
+                            return reader.ReadBatch();
+                          }));
+      read_size_ = previous_size + reader_->GetReadByteCount();
+      const bool is_empty = batch.body.empty();
+      if (!is_empty) co_await DispatchBatch(position.file_index, std::move(batch));
+      if (stop_flag_) co_return absl::AbortedError("interrupted");
+      const std::string notice =
+          is_empty && file.IsStream() ? reader_->DescribeWithheldInput() : "";
+      if (notice.empty()) {
+        notice_time = runtime_.clock.GetTime() + kFirstNoticeDelay;
+      } else if (runtime_.clock.GetTime() >= notice_time) {
+        PrintDiagnostic("waiting: " + EscapeText(notice));
+        notice_time = runtime_.clock.GetTime() + kNoticeInterval;
       }
     }
     co_return OkStatus();
   }
 
+  // Starts the request once it may. After a failure or a signal, the batch only stays pending.
+  Task<> DispatchBatch(size_t file_index, InputBatch input) {
+    batch_options_.format = input.format;
+    PendingBatch batch{
+        file_index,
+        TieKeys(input.event_error.ok() ? std::string_view(input.body) : "", batch_options_)};
+    const InputBatch& piece = batch.pieces.emplace_back(std::move(input));
+    while (!ShouldStop() && !CanSendBatch(batch.keys)) co_await completion_.Wait();
+    if (!ShouldStop() && !piece.event_error.ok()) {
+      const bool should_continue = options_.on_invalid == "report";
+      report_.AddInvalidEvent(batch.GetSource(), piece.event_error, should_continue);
+      if (should_continue) co_return SaveRejectedEvent(batch, /*body_line=*/1);
+    }
+    const auto entry = pending_batches_.insert(pending_batches_.end(), std::move(batch));
+    if (!ShouldStop()) requests_.Spawn(SendBatch(entry));
+  }
+
+  bool ShouldStop() const { return stop_flag_ || report_.HasFailed(); }
+
   bool CanSendBatch(const TieKeys& keys) const {
-    return in_flight_keys_.size() < in_flight_limit_ &&
+    return in_flight_count_ < in_flight_limit_ &&
            std::ranges::none_of(
-               in_flight_keys_, [&](const TieKeys& other) { return keys.MayOverlap(other); });
+               pending_batches_,
+               [&](const PendingBatch& other) { return keys.MayOverlap(other.keys); });
   }
 
   // Concurrent requests only divide a slow link, until each waits in some buffer for longer than
   // its own or a proxy's timeout. So their number grows only while they finish quickly.
-  Task<> SendBatch(size_t file_index, InputBatch batch, TieKeys keys) {
-    const auto entry = in_flight_keys_.insert(in_flight_keys_.end(), std::move(keys));
+  Task<> SendBatch(std::list<PendingBatch>::iterator batch) {
+    ++in_flight_count_;
     const TimePoint slow_time = runtime_.clock.GetTime() + options_.connection.attempt_timeout / 4;
-    co_await SaveBatch(file_index, std::move(batch));
+    do {
+      co_await SendFirstPiece(*batch);
+    } while (!batch->pieces.empty() && !report_.HasFailedBefore(batch->GetSource().GetStart()));
     in_flight_limit_ = std::clamp<size_t>(
         runtime_.clock.GetTime() < slow_time ? in_flight_limit_ + 1 : in_flight_limit_ / 2, 1,
         options_.concurrency);
-    in_flight_keys_.erase(entry);
+    if (batch->pieces.empty()) pending_batches_.erase(batch);
+    --in_flight_count_;
     completion_.NotifyAll();
   }
 
-  Task<> SaveBatch(size_t file_index, InputBatch batch) {
-    BatchOutcome outcome(batch.positions.GetRecordCount());
-    const StatusOr<HttpResponse> response = co_await client_.SendRequest(
-        {.method = "POST",
-         .target = target_,
-         .content_type = std::string(kBatchMediaTypes[size_t(batch.format)]),
-         .body = batch.body,
-         .on_attempt = std::bind_front(&BatchOutcome::AddAttempt, &outcome)});
-    if (response.ok() && IsTooLargeForProxy(*response) && batch.positions.GetRecordCount() > 1) {
-      InputBatch second_half = batch.SplitOffHalf();
-      co_await SaveBatch(file_index, std::move(batch));
-      if (!report_.HasFailedBefore({file_index, second_half.positions.FindPosition(1).line})) {
-        co_await SaveBatch(file_index, std::move(second_half));
-      }
+  // Removes the piece if it is confirmed, and otherwise halves it or reports its failure.
+  Task<> SendFirstPiece(PendingBatch& batch) {
+    InputBatch& piece = batch.pieces.front();
+    HttpRequest request{.method = "POST",
+                        .target = target_,
+                        .content_type = std::string(kBatchMediaTypes[size_t(piece.format)]),
+                        .body = piece.body};
+    request.on_attempt = std::bind_front(&BatchOutcome::AddAttempt,
+                                         &batch.outcome.emplace(piece.positions.GetRecordCount()));
+    if (files_[batch.file_index].IsStream() && !options_.has_stated_timeout) {
+      request.retry_deadline = TimePoint::max();
+    }
+    const StatusOr<HttpResponse> response = co_await client_.SendRequest(std::move(request));
+    const BatchOutcome outcome = *std::exchange(batch.outcome, std::nullopt);
+    if (response.ok() && IsTooLargeForProxy(*response) && piece.positions.GetRecordCount() > 1) {
+      InputBatch second_half = piece.SplitOffHalf();
+      batch.pieces.insert(batch.pieces.begin() + 1, std::move(second_half));
       co_return;
     }
-    const BatchSource source{file_index, std::move(batch.positions)};
-    report_.AddOutcome(source, outcome);
+    report_.AddOutcome(batch.GetSource(), outcome);
     const Status status = response.ok() ? ConvertToStatus(*response) : response.status();
-    if (!status.ok()) report_.AddRequestFailure(source, status);
+    if (!status.ok()) report_.AddRequestFailure(batch.GetSource(), status);
+    if (!status.ok() || !outcome.GetError().ok()) co_return;
+    for (const auto& line : outcome.GetRejectedLines()) SaveRejectedEvent(batch, line.body_line);
+    batch.pieces.pop_front();
+  }
+
+  void SaveRejectedEvent(const PendingBatch& batch, uint64_t body_line) {
+    if (!files_[batch.file_index].IsStream()) return;
+    const InputBatch& piece = batch.pieces.front();
+    unsent_writer_.SaveRejectedEvent(batch.file_index, piece, piece.positions.FindIndex(body_line));
+  }
+
+  Task<> CancelRequestsAfterSignal() {
+    while (!stop_flag_) co_await SleepFor(runtime_.clock, kSignalPollInterval);
+    completion_.NotifyAll();
+    co_await SleepFor(runtime_.clock, kStopTimeout);
+    requests_.CancelTasks();
+    for (PendingBatch& batch : pending_batches_) {
+      if (!batch.outcome) continue;
+      batch.outcome->AddAttempt(absl::UnavailableError("cancelled"));
+      report_.AddOutcome(batch.GetSource(), *batch.outcome);
+      report_.AddFailure(batch.GetSource().GetStart(), absl::AbortedError("interrupted"));
+    }
+    in_flight_count_ = 0;
+    completion_.NotifyAll();
   }
 
   Task<> ReportProgress() {
@@ -204,22 +287,27 @@ class Ingester {
   Runtime& runtime_;
   HttpClient& client_;
   const IngestOptions& options_;
+  const std::vector<InputFile>& files_;
   IngestReport& report_;
   const std::atomic<bool>& stop_flag_;
   std::string target_;
   BatchOptions batch_options_;
   uint64_t total_size_;  // 0 if it is unknown.
   uint64_t read_size_ = 0;
-  std::list<TieKeys> in_flight_keys_;  // Of each batch, until its last attempt has ended.
+  std::unique_ptr<BatchReader> reader_;  // Of the last input that was opened.
+  UnsentInputWriter unsent_writer_;
+  std::list<PendingBatch> pending_batches_;  // In the order of the input.
+  size_t in_flight_count_ = 0;
   size_t in_flight_limit_ = 1;
   Signal completion_;
+  TaskScope requests_;
   TaskScope scope_;
 };
 
-Task<Status> IngestInputs(Runtime& runtime, const IngestOptions& options, uint64_t total_size,
-                          IngestReport& report) {
+Task<Status> IngestInputs(Runtime& runtime, const IngestOptions& options,
+                          const std::vector<InputFile>& files, IngestReport& report) {
   CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, options.connection));
-  Ingester ingester(runtime, *client, options, total_size, report);
+  Ingester ingester(runtime, *client, options, files, report);
   co_await ingester.SendInputs();
   co_return OkStatus();
 }
@@ -227,13 +315,16 @@ Task<Status> IngestInputs(Runtime& runtime, const IngestOptions& options, uint64
 }  // namespace
 
 Status RunIngest(const IngestOptions& options, OutputFormat format) {
-  // A mistyped name fails the command before anything is sent.
-  ASSIGN_OR_RETURN(const uint64_t total_size, MeasureInputs(options.paths));
-  std::vector<std::string> file_names(options.paths.size());
-  std::ranges::transform(options.paths, file_names.begin(), GetInputName);
+  // A mistyped name fails the command before anything is sent, and a rotation when it is reached.
+  std::vector<InputFile> files;
+  std::vector<std::string> file_names;
+  for (const std::string& path : options.paths) {
+    ASSIGN_OR_RETURN(files.emplace_back(), InspectInputFile(path));
+    file_names.push_back(files.back().name);
+  }
   IngestReport report(std::move(file_names));
-  RETURN_IF_ERROR(RunTask(IngestInputs, options, total_size, report));
-  report.CheckAnyEventIsValid();
+  RETURN_IF_ERROR(RunTask(IngestInputs, options, files, report));
+  report.CheckRejections();
   return report.PrintSummary(format);
 }
 

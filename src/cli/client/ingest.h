@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/client/connection.h"
+#include "event/csv_escapes.h"
 #include "event/csv_values.h"
 
 namespace waybill {
@@ -12,14 +13,18 @@ struct IngestOptions {
   std::string timezone;
   std::string on_invalid = "fail";
   DecimalMark decimal_mark = DecimalMark::kUnstated;
+  CsvEscapes escapes = CsvEscapes::kUnstated;
   bool accepts_any_id = false;
+  bool has_stated_timeout =
+      false;  // Otherwise the batches of a stream are retried without a limit.
+  std::string unsent_directory = ".";
   size_t batch_size = 5000;
   size_t concurrency = 8;
 };
 
 // Sends the inputs in concurrent batches, and keeps the order of the events of one shipment and
-// time. After a failure or a SIGINT it sends no more, waits for the requests in flight, and reports
-// how much was saved.
+// time. After a failure or a signal it sends no more, waits for the requests in flight, and reports
+// how much was saved. What it has consumed from a stream and not stored goes to files.
 Status RunIngest(const IngestOptions& options, OutputFormat format);
 
 }  // namespace waybill

@@ -44,6 +44,9 @@ void IngestReport::AddInvalidEvent(const BatchSource& source, const Status& caus
   std::string message =
       FormatMessage(source.file_index, source.positions.FindPosition(1), GetMessage(cause));
   if (!should_continue) return AddFailure(source.GetStart(), Status(cause.code(), message));
+  if (absl::IsDataLoss(cause) && !first_data_loss_) {
+    first_data_loss_ = Failure{source.GetStart(), Status(cause.code(), message)};
+  }
   AddRejection({.position = source.GetStart(), .message = std::move(message)});
 }
 
@@ -51,7 +54,8 @@ void IngestReport::AddFailure(InputPosition position, Status error) {
   if (!failure_ || position < failure_->position) failure_ = Failure{position, std::move(error)};
 }
 
-void IngestReport::CheckAnyEventIsValid() {
+void IngestReport::CheckRejections() {
+  if (!HasFailed()) failure_ = first_data_loss_;
   if (HasFailed() || rejected_count_ == 0 || GetSavedCount() > 0) return;
   AddFailure({}, absl::InvalidArgumentError("every event of the input was rejected"));
 }
@@ -91,6 +95,9 @@ Json IngestReport::BuildJsonSummary() const {
                                    {"message", rejection.message}});
   }
   if (uncertain_duplicate_count_ > 0) summary["uncertain_duplicates"] = uncertain_duplicate_count_;
+  for (const UnsentFile& file : unsent_files_) {
+    summary["unsent_files"].push_back({{"kind", GetKindName(file.kind)}, {"path", file.path}});
+  }
   if (failure_) {
     summary["error"] = {{"message", GetMessage(failure_->error)},
                         {"retryable", IsRetryable(failure_->error)}};
@@ -115,6 +122,7 @@ Status IngestReport::PrintSummary(OutputFormat format) const {
       PrintText(fmt::format("Rejected {}.\n", FormatCount(rejected_count_, "invalid event")));
     if (!token_.empty()) PrintText(fmt::format("Token: {}\n", EscapeText(token_)));
   }
+  for (const UnsentFile& file : unsent_files_) PrintDiagnostic(EscapeText(file.FormatAdvice()));
   if (!failure_) return OkStatus();
   const InputPosition position = failure_->position;
   std::string detail = "Sending the input again is safe: each event is stored once.";

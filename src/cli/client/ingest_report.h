@@ -7,7 +7,8 @@
 #include <vector>
 
 #include "cli/client/batch_outcome.h"
-#include "cli/client/batch_reader.h"
+#include "cli/client/input_batch.h"
+#include "cli/client/unsent_input.h"
 #include "cli/output.h"
 
 namespace waybill {
@@ -22,7 +23,7 @@ struct InputPosition {
 // Where the events of one batch come from.
 struct BatchSource {
   size_t file_index = 0;
-  PositionMap positions;
+  const PositionMap& positions;
 
   InputPosition GetStart() const { return {file_index, positions.FindPosition(1).line}; }
 };
@@ -39,8 +40,9 @@ class IngestReport {
   void AddRequestFailure(const BatchSource& source, const Status& error);
   // The same, for an error whose message needs no translation.
   void AddFailure(InputPosition position, Status error);
-  // For the only event of source, which was not sent.
+  // For the only event of source, which was not sent. cause is its InputBatch::event_error.
   void AddInvalidEvent(const BatchSource& source, const Status& cause, bool should_continue);
+  void SetUnsentFiles(std::vector<UnsentFile> files) { unsent_files_ = std::move(files); }
 
   bool HasFailed() const { return failure_.has_value(); }
   // A failure within the line of position counts.
@@ -49,8 +51,8 @@ class IngestReport {
   }
   uint64_t GetSavedCount() const { return inserted_count_ + duplicate_count_; }
 
-  // Records a failure if there were events, and all were rejected.
-  void CheckAnyEventIsValid();
+  // Records a failure if every event was rejected, or if a rejection may hide other events.
+  void CheckRejections();
   // Returns the failure, if there is one.
   Status PrintSummary(OutputFormat format) const;
 
@@ -81,6 +83,8 @@ class IngestReport {
   std::vector<Rejection> rejections_;  // The first few.
   std::string token_;
   std::optional<Failure> failure_;
+  std::optional<Failure> first_data_loss_;  // A rejection that fails the command at its end.
+  std::vector<UnsentFile> unsent_files_;
 };
 
 }  // namespace waybill

@@ -91,8 +91,25 @@ void AddIngestCommand(CommandSet& commands) {
           "--decimal-point", [&options] { options.decimal_mark = DecimalMark::kPoint; },
           "In CSV, read 1.250 as 1.25 and 1,250 as 1250")
       ->excludes("--decimal-comma");
+  command.add_flag_callback(
+      "--backslash-escapes", [&options] { options.escapes = CsvEscapes::kBackslash; },
+      "In CSV, decode the escapes and null markers of a database dump");
+  command
+      .add_flag_callback(
+          "--no-backslash-escapes", [&options] { options.escapes = CsvEscapes::kNone; },
+          "In CSV, read every backslash as text")
+      ->excludes("--backslash-escapes");
   command.add_flag("--no-check-ids", options.accepts_any_id,
-                   "Accept ids that look rounded or decorated by a spreadsheet");
+                   "Accept ids that are padded, or look rounded or decorated by a spreadsheet");
+  command.get_option("--timeout")
+      ->description("Seconds to keep retrying a request; for a pipe, by default without a limit")
+      ->each([&options](const std::string& /*value*/) { options.has_stated_timeout = true; });
+  command
+      .add_option("--unsent-dir", options.unsent_directory,
+                  "Directory for the input of a pipe that is not stored")
+      ->envname("WAYBILL_UNSENT_DIR")
+      ->check(CLI::ExistingDirectory)
+      ->capture_default_str();
   command.add_option("--timezone", options.timezone, "IANA zone for times without an offset")
       ->check(CheckNotEmpty);
   command

@@ -1,10 +1,13 @@
 """Runs the waybill binary and other programs."""
 
+import atexit
 import contextlib
 import json
 import os
 import pty
+import shutil
 import subprocess
+import tempfile
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +17,10 @@ REPOSITORY_ROOT = Path(__file__).resolve().parents[3]
 BINARY_PATH = Path(os.environ.get("WAYBILL_BINARY", REPOSITORY_ROOT / "build/waybill")).resolve()
 COMMAND_TIMEOUT_SECONDS = 2 * TIMEOUT_SECONDS
 CLUSTER_VARIABLES = ("WAYBILL_ENDPOINT", "WAYBILL_API_KEY", "WAYBILL_CA_FILE")
+
+# A failed ingest of a pipe would leave files in the working directory.
+os.environ["WAYBILL_UNSENT_DIR"] = tempfile.mkdtemp(prefix="waybill-tests-unsent-")
+atexit.register(shutil.rmtree, os.environ["WAYBILL_UNSENT_DIR"], ignore_errors=True)
 
 
 def build_environment(overrides):

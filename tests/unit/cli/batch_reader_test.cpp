@@ -1,25 +1,22 @@
 #include "cli/client/batch_reader.h"
 
 #include <gmock/gmock.h>
-#include <sys/mman.h>
-#include <unistd.h>
-
-#include <array>
 
 #include "event/batch_parser.h"
 #include "support/encoded_text.h"
+#include "support/input_sources.h"
 
 namespace waybill {
 namespace {
 
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::StartsWith;
 
 BatchReader OpenText(std::string_view text, size_t max_event_count,
                      std::optional<BatchFormat> format = std::nullopt) {
-  FileDescriptor file(memfd_create("input", MFD_CLOEXEC));
-  EXPECT_EQ(pwrite(file.Get(), text.data(), text.size(), 0), ssize_t(text.size()));
-  return {std::move(file), "input", format, max_event_count};
+  return {
+      OpenDescriptorSource(CreateMemoryFile(text)), "input", {.format = format}, max_event_count};
 }
 
 // Every seventh event is invalid. Some events and the header span lines, and some lines are blank.
@@ -120,11 +117,9 @@ TEST(BatchReaderTest, IdlePipeYieldsItsCompleteEvents) {
            {"[{ }", "[{ }]"},
            {CompressZstd("{ }\n{"), "  { }\n"},
            {"shipment_id,event_time\r1,2\r3,", "sep=,\nshipment_id,event_time\n1,2\n"}}) {
-    std::array<int, 2> ends{};
-    ASSERT_EQ(pipe(ends.data()), 0);
-    const FileDescriptor writer(ends[1]);
-    BatchReader reader(FileDescriptor{ends[0]}, "pipe", std::nullopt, 10);
-    ASSERT_EQ(write(writer.Get(), input.data(), input.size()), ssize_t(input.size()));
+    SourcePipe pipe;
+    BatchReader reader(std::move(pipe.source), "pipe", {}, 10);
+    pipe.WriteBytes(input);
     std::string body;
     // On a loaded machine, the delay of a batch can pass before its input is decoded.
     for (int count = 0; count < 100 && body.empty(); ++count) body = reader.ReadBatch()->body;
@@ -137,11 +132,10 @@ TEST(BatchReaderTest, IdlePipeYieldsItsCompleteEvents) {
 TEST(BatchReaderTest, LastCsvRowNeedsALineEndOnlyInAPipe) {
   const std::string complete_rows = "event_time,shipment_id\n1,2\n";
   const std::string input = complete_rows + "3,4";
-  std::array<int, 2> ends{};
-  ASSERT_EQ(pipe(ends.data()), 0);
-  BatchReader reader(FileDescriptor{ends[0]}, "pipe", std::nullopt, 1);
-  ASSERT_EQ(write(FileDescriptor(ends[1]).Get(), input.data(), input.size()),
-            ssize_t(input.size()));
+  SourcePipe pipe;
+  BatchReader reader(std::move(pipe.source), "pipe", {}, 1);
+  pipe.WriteBytes(input);
+  pipe.CloseWriter();
   EXPECT_THAT(ListBatches(reader), ElementsAre("sep=,\n" + complete_rows,
                                                StartsWith("pipe: line 3: the pipe has ended")));
   BatchReader file_reader = OpenText(input, 1);
@@ -152,13 +146,65 @@ TEST(BatchReaderTest, QuoteOrCompressionDoesNotCompleteTheLastRowOfAPipe) {
   const std::string header = "event_time,shipment_id\n";
   for (const std::string& input :
        {header + R"(1,"half of an escaped ")", CompressZstd(header + "1,2")}) {
-    std::array<int, 2> ends{};
-    ASSERT_EQ(pipe(ends.data()), 0);
-    BatchReader reader(FileDescriptor{ends[0]}, "pipe", std::nullopt, 1);
-    ASSERT_EQ(write(FileDescriptor(ends[1]).Get(), input.data(), input.size()),
-              ssize_t(input.size()));
+    SourcePipe pipe;
+    BatchReader reader(std::move(pipe.source), "pipe", {}, 1);
+    pipe.WriteBytes(input);
+    pipe.CloseWriter();
     EXPECT_THAT(ListBatches(reader), ElementsAre(StartsWith("pipe: line 2: the pipe has ended")));
   }
+}
+
+TEST(BatchReaderTest, AnyChangeOfAFileEndsItBeforeANewByteIsReturned) {
+  std::string text = "shipment_id,event_time\n";
+  while (text.size() < 3 * InputSource::kReadSize) text += "old,1\n";
+  for (const size_t offset : {size_t{0}, InputSource::kReadSize, text.size() - 4, text.size()}) {
+    const FileDescriptor file = CreateMemoryFile(text);
+    BatchReader reader(OpenDescriptorSource(file), "input", {}, 1000);
+    ASSERT_TRUE(reader.ReadBatch().ok());
+    ASSERT_EQ(WriteFileRange(file, "input", offset, "NEW"), OkStatus());
+    const std::vector<std::string> listing = ListBatches(reader);
+    EXPECT_THAT(listing.back(), HasSubstr("the file is still being written"));
+    EXPECT_THAT(listing, testing::Each(testing::Not(HasSubstr("NEW"))));
+  }
+}
+
+TEST(BatchReaderTest, NulRangeOfAnySizeEndsCsv) {
+  const std::string rows = "shipment_id,event_time,city\na,1,Bonn\n";
+  for (const size_t size : {size_t{2}, 2 * kMiB, 8 * kMiB, kMaxBatchSize + kMiB}) {
+    for (const char* const suffix : {"", "nn\nc,3,Kiel\n"}) {
+      BatchReader reader = OpenText(rows + "b,2,Bo" + std::string(size, '\0') + suffix, 10);
+      EXPECT_THAT(ListBatches(reader),
+                  ElementsAre("sep=,\n" + rows, StartsWith("input: line 3: a range of NUL")));
+    }
+  }
+  BatchReader reader = OpenText(rows + "b,2,Bonn" + '\0', 10);
+  EXPECT_THAT(ListBatches(reader).back(), StartsWith("input: line 3: a range of NUL"));
+}
+
+TEST(BatchReaderTest, NulRangeInNdjsonRejectsItsLine) {
+  for (const size_t size : {size_t{2}, 8 * kMiB}) {
+    BatchReader reader = OpenText("{}\n{" + std::string(size, '\0') + "}\n{ }\n", 10);
+    EXPECT_THAT(ListBatches(reader),
+                ElementsAre("  {}\n", StartsWith("a range of NUL"), "  { }\n"));
+  }
+}
+
+TEST(BatchReaderTest, AmbiguousCellIsWithheldIfTheRowsThatDecideItAreUnreadable) {
+  const std::string first_rows = "shipment_id,event_time,weight_kg\na,1,2\n";
+  const std::string rows = first_rows + "b,1,1.250\n";
+  for (const std::string& input : {rows + "c,1,\"3\n", CompressGzip(rows) + "\x1f\x8b"}) {
+    BatchReader reader = OpenText(input, 10);
+    EXPECT_THAT(ListBatches(reader), ElementsAre("sep=,\n" + first_rows,
+                                                 HasSubstr("rows from line 3 on were not sent")));
+  }
+}
+
+TEST(BatchReaderTest, AmbiguousCellIsWithheldIfItsPipeEndsWithinARow) {
+  SourcePipe pipe;
+  pipe.WriteBytes("shipment_id,event_time,weight_kg\na,1,1.250\nb,1,");
+  pipe.CloseWriter();
+  BatchReader reader(std::move(pipe.source), "pipe", {}, 1);
+  EXPECT_THAT(ListBatches(reader), ElementsAre(StartsWith("pipe: line 3: the pipe has ended")));
 }
 
 TEST(BatchReaderTest, NextLineStaysAtTheStartOfJoinedRecords) {

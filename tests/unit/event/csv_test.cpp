@@ -105,7 +105,9 @@ TEST(CsvTest, AnyQuotedTextSurvives) {
       csv += "a,1772716680000";
       json += R"({"shipment_id":"a","event_time":1772716680000)";
       for (const char* name : {"city", "note"}) {
-        const std::string text = *generate_text;
+        // Consecutive NUL bytes are an unwritten range.
+        const std::string text =
+            absl::StrReplaceAll(*generate_text, {{std::string(1, '\0'), std::string("\0a", 2)}});
         csv += ",\"" + absl::StrReplaceAll(text, {{"\"", "\"\""}}) + '"';
         AppendJsonString(text, json.append(fmt::format(",\"{}\":", name)));
       }

@@ -19,9 +19,11 @@ class EventGenerator {
   explicit EventGenerator(uint64_t seed) : random_(seed) {}
 
   Json MakeEvent() {
-    Json event = {{"shipment_id", "S" + MakeText()}, {"event_time", "2026-03-05T13:18:00.123456Z"}};
+    Json event = {{"shipment_id", "S" + MakeText() + "S"},
+                  {"event_time", "2026-03-05T13:18:00.123456Z"}};
     for (const std::string_view name : kStringFieldNames) {
-      if (DrawIndex(2) == 0) event[name] = MakeText();
+      if (DrawIndex(2) != 0) continue;
+      event[name] = IsIdField(FindEventField(name)) ? "S" + MakeText() + "S" : MakeText();
     }
     for (const std::string_view name : kNumberFieldNames) {
       if (DrawIndex(2) == 0) event[name] = MakeDouble();

@@ -69,6 +69,7 @@ TEST(RecordReaderTest, EveryEncodingGivesTheSameText) {
     for (const std::string& input :
          {bytes, CompressGzip(bytes), CompressZstd(bytes),
           CompressGzip(head) + CompressGzip("") + CompressGzip(tail),
+          std::string("\x5f\x2a\x4d\x18\1\0\0\0x", 9) + CompressZstd(head) + CompressZstd(tail),
           std::string("\x50\x2a\x4d\x18\1\0\0\0x", 9) + CompressZstd(head) + CompressZstd(tail)}) {
       EXPECT_THAT(ListInChunks(input, BatchFormat::kNdjson),
                   ElementsAre("line 1: K\u00f6ln", "line 2: \U0001f4e6 \u6df1\u5733"));

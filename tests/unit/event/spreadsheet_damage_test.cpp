@@ -41,6 +41,19 @@ TEST(SpreadsheetDamageTest, RefusesRoundedAndDecoratedIds) {
   }
 }
 
+TEST(SpreadsheetDamageTest, RefusesControlFormatAndWhiteSpaceCharactersOnlyAtTheEnds) {
+  using namespace std::string_literals;
+  for (const std::string& character :
+       {"\0"s, "\t"s, "\n"s, "\r"s, "\x1d"s, " "s, "\x7f"s, "\u0085"s, "\u00a0"s, "\u00ad"s,
+        "\u2003"s, "\u200b"s, "\u200e"s, "\u2028"s, "\u2060"s, "\u3000"s, "\ufeff"s,
+        "\U000e0001"s}) {
+    for (const std::string& id : {character + "A1", "A1" + character, "7" + character, character}) {
+      EXPECT_FALSE(CheckIdSpelling(id).ok()) << id;
+    }
+    EXPECT_EQ(CheckIdSpelling("\u00c4" + character + "\u00df"), OkStatus());
+  }
+}
+
 TEST(SpreadsheetDamageTest, AcceptsRealIds) {
   for (const char* const id : {"",
                                "007",
@@ -63,7 +76,7 @@ TEST(SpreadsheetDamageTest, AcceptsRealIds) {
                                "=\"",
                                "=SUM(A1)",
                                "O'Hare",
-                               " a ",
+                               "a b",
                                "東京"}) {
     EXPECT_EQ(CheckIdSpelling(id), OkStatus());
   }

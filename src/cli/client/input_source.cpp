@@ -1,0 +1,193 @@
+#include "cli/client/input_source.h"
+
+#include <absl/time/clock.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <tuple>
+
+#include "cli/client/input_spool.h"
+#include "cli/system.h"
+
+namespace waybill {
+namespace {
+
+constexpr std::string_view kStandardInputPath = "-";
+
+// The kernel sets the change time with every write, and no program can set it back.
+auto GetFileVersion(const struct stat& status) {
+  return std::tuple(status.st_dev, status.st_ino, status.st_size, status.st_ctim.tv_sec,
+                    status.st_ctim.tv_nsec);
+}
+
+// A change time in the future, as from a file server, costs twice min_age at most.
+void WaitForChangeAge(const struct stat& status, absl::Duration min_age) {
+  const absl::Duration age = absl::Now() - absl::TimeFromTimespec(status.st_ctim);
+  if (absl::AbsDuration(age) < min_age) absl::SleepFor(min_age - age);
+}
+
+// Gives only the bytes of one version of a regular file, by checking it after every read.
+class FileSource final : public InputSource {
+ public:
+  FileSource(FileDescriptor file, const struct stat& status)
+      : file_(std::move(file)), status_(status), taken_offset_(lseek(file_.Get(), 0, SEEK_CUR)) {
+    // A write within the tick of the previous one would keep the change time. A tick lasts up to
+    // 10 ms, or 2 s on a file system without fractions of a second.
+    WaitForChangeAge(status_,
+                     status_.st_ctim.tv_nsec == 0 ? absl::Seconds(2) : absl::Milliseconds(10));
+  }
+
+  bool IsStream() const override { return false; }
+  bool IsAtEnd() const override { return is_at_end_; }
+
+  Status ReadAhead(Deadline /*deadline*/, std::string& output) override {
+    ASSIGN_OR_RETURN(const size_t size, AppendFromFile(file_, "the file", kReadSize, output));
+    is_at_end_ = size == 0;
+    return CheckUnchanged();
+  }
+
+  Status TakeBytes(size_t size, std::string& output) override {
+    Status status = AppendFileRange(file_, "the file", taken_offset_, size, output);
+    taken_offset_ += size;
+    RETURN_IF_ERROR(CheckUnchanged());
+    return status;
+  }
+
+  // RFC 4180 makes the last line end optional, so only a further write shows a truncated row.
+  Status CheckUnterminatedRow() const override {
+    WaitForChangeAge(status_, absl::Seconds(1));
+    return CheckUnchanged();
+  }
+
+ private:
+  Status CheckUnchanged() const {
+    struct stat status{};
+    if (fstat(file_.Get(), &status) != 0) return MakeSystemError("inspect", "the file");
+    if (GetFileVersion(status) == GetFileVersion(status_)) return OkStatus();
+    return MakeError(StatusCode::kAborted,
+                     "the file is still being written, or was renamed or replaced while it was "
+                     "read (its size was {} bytes and is {}); ingest it again once it is complete",
+                     status_.st_size, status.st_size);
+  }
+
+  FileDescriptor file_;
+  struct stat status_;
+  uint64_t taken_offset_;
+  bool is_at_end_ = false;
+};
+
+// Returns a pipe with a copy of the bytes in pipe, or nothing if that is no pipe. A read would make
+// room, and so let a blocked producer write further bytes, which nobody would read.
+FileDescriptor CopyPipeBuffer(const FileDescriptor& pipe) {
+  const int capacity = fcntl(pipe.Get(), F_GETPIPE_SZ);
+  std::array<int, 2> ends{};
+  if (capacity < 0 || pipe2(ends.data(), O_CLOEXEC) != 0) return FileDescriptor();
+  FileDescriptor read_end(ends[0]);
+  const FileDescriptor write_end(ends[1]);
+  if (fcntl(write_end.Get(), F_SETPIPE_SZ, capacity) < 0 ||
+      tee(pipe.Get(), write_end.Get(), capacity, SPLICE_F_NONBLOCK) < 0) {
+    return FileDescriptor();
+  }
+  return read_end;
+}
+
+// A pipe, a FIFO, a socket or a device.
+class StreamSource final : public InputSource {
+ public:
+  explicit StreamSource(FileDescriptor file) : file_(std::move(file)) {}
+
+  bool IsStream() const override { return true; }
+  bool IsAtEnd() const override { return file_.Get() < 0 && last_bytes_.empty(); }
+
+  Status ReadAhead(Deadline deadline, std::string& output) override {
+    const size_t old_size = output.size();
+    if (file_.Get() < 0) {
+      output += std::exchange(last_bytes_, {});
+    } else {
+      RETURN_IF_ERROR(spool_.LimitMemory());
+      RETURN_IF_ERROR(ReadBefore(deadline, output));
+    }
+    spool_.AppendBytes(std::string_view(output).substr(old_size));
+    return OkStatus();
+  }
+
+  Status TakeBytes(size_t size, std::string& output) override {
+    return spool_.TakeBytes(size, output);
+  }
+
+  // A pipe also ends when its producer dies. A last quote may be half of an escaped one, and a
+  // compressor ends its stream normally then.
+  Status CheckUnterminatedRow() const override {
+    return absl::InvalidArgumentError(
+        "the pipe has ended without a line end, so this row may be truncated; if it is complete, "
+        "append a line end or pass the file by its name");
+  }
+
+  void Close() override {
+    FileDescriptor file = std::move(file_);
+    if (FileDescriptor copy = CopyPipeBuffer(file); copy.Get() >= 0) file = std::move(copy);
+    if (int size = 0; ioctl(file.Get(), FIONREAD, &size) == 0 && size > 0) {
+      AppendFromFile(file, "the pipe", size, last_bytes_).IgnoreError();
+    }
+  }
+
+ private:
+  Status ReadBefore(Deadline deadline, std::string& output) {
+    const auto timeout =
+        std::chrono::ceil<std::chrono::milliseconds>(deadline - std::chrono::steady_clock::now());
+    pollfd request{.fd = file_.Get(), .events = POLLIN};
+    const int ready_count =
+        TEMP_FAILURE_RETRY(poll(&request, 1, std::max(int(timeout.count()), 0)));
+    if (ready_count <= 0)
+      return ready_count == 0 ? OkStatus() : MakeSystemError("poll", "the pipe");
+    ASSIGN_OR_RETURN(const size_t size, AppendFromFile(file_, "the pipe", kReadSize, output));
+    if (size == 0) file_ = FileDescriptor();
+    return OkStatus();
+  }
+
+  FileDescriptor file_;     // Until the end of the input, or Close.
+  std::string last_bytes_;  // Those that were waiting at Close.
+  InputSpool spool_;
+};
+
+// Leaves /dev/null as descriptor 0, so that closing the result disconnects the producer.
+StatusOr<FileDescriptor> TakeStandardInput() {
+  FileDescriptor file(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0));
+  if (file.Get() < 0) return MakeSystemError("read", "standard input");
+  if (const auto null_file = OpenFileDescriptor("/dev/null", O_RDONLY); null_file.ok()) {
+    dup2(null_file->Get(), STDIN_FILENO);
+  }
+  return file;
+}
+
+}  // namespace
+
+StatusOr<InputFile> InspectInputFile(const std::string& path) {
+  const bool is_standard_input = path == kStandardInputPath;
+  InputFile file{.path = path, .name = is_standard_input ? "standard input" : path};
+  if (is_standard_input
+          ? fstat(STDIN_FILENO, &file.status) != 0
+          : access(path.c_str(), R_OK) != 0 || stat(path.c_str(), &file.status) != 0) {
+    return MakeSystemError("read", file.name);
+  }
+  if (S_ISDIR(file.status.st_mode)) {
+    return MakeError(StatusCode::kInvalidArgument, "{} is a directory", file.name);
+  }
+  return file;
+}
+
+StatusOr<std::unique_ptr<InputSource>> OpenInputSource(const InputFile& file) {
+  // Linux reports no end of a FIFO to poll until a producer has opened it.
+  const int flags = S_ISFIFO(file.status.st_mode) ? O_RDONLY | O_NONBLOCK : O_RDONLY;
+  ASSIGN_OR_RETURN(FileDescriptor descriptor, file.path == kStandardInputPath
+                                                  ? TakeStandardInput()
+                                                  : OpenFileDescriptor(file.path, flags));
+  if (file.IsStream()) return std::make_unique<StreamSource>(std::move(descriptor));
+  return std::make_unique<FileSource>(std::move(descriptor), file.status);
+}
+
+}  // namespace waybill

@@ -1,0 +1,169 @@
+#include "cli/client/unsent_input.h"
+
+#include <absl/strings/str_split.h>
+#include <absl/time/clock.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdlib>
+#include <filesystem>
+
+#include "cli/client/input_spool.h"
+#include "cli/output.h"
+
+namespace waybill {
+namespace {
+
+struct KindText {
+  std::string_view name;
+  std::string_view advice;
+};
+
+// Indexed by UnsentKind.
+constexpr auto kKindTexts = std::to_array<KindText>({
+    {"rejected", "the rejected events; correct them, and ingest the file"},
+    {"unsent", "the events that were read and not confirmed; ingest it with the same flags"},
+    {"unparsed", "the text from the first incomplete or unreadable event on; repair it first"},
+    {"unverified", "the compressed bytes that no checksum covers; they may be damaged"},
+});
+// Indexed by BatchFormat.
+constexpr auto kExtensions = std::to_array<std::string_view>({".ndjson", ".json", ".csv"});
+// It is no valid header, so that a truncated row, which looks valid, is not ingested unchecked.
+constexpr std::string_view kUnparsedCsvWarning =
+    "The first row is invalid or the last is truncated. Repair them and remove this line.\n";
+
+Status SyncFileAndDirectory(const FileDescriptor& file, const std::string& path) {
+  if (fsync(file.Get()) != 0) return MakeSystemError("sync", path);
+  const std::string directory = std::filesystem::path(path).parent_path();
+  ASSIGN_OR_RETURN(const FileDescriptor parent, OpenFileDescriptor(directory, O_RDONLY));
+  return fsync(parent.Get()) == 0 ? OkStatus() : MakeSystemError("sync", directory);
+}
+
+void PrintWarning(const Status& error) {
+  if (!error.ok()) PrintDiagnostic("warning: " + EscapeText(GetMessage(error)));
+}
+
+void PrintLines(UnsentKind kind, std::string_view text) {
+  for (const absl::string_view line :
+       absl::StrSplit(absl::string_view(text.data(), text.size()), '\n', absl::SkipEmpty())) {
+    PrintDiagnostic(
+        fmt::format("{} input: {}", GetKindName(kind), EscapeText({line.data(), line.size()})));
+  }
+}
+
+}  // namespace
+
+std::string_view GetKindName(UnsentKind kind) { return kKindTexts[size_t(kind)].name; }
+
+std::string UnsentFile::FormatAdvice() const {
+  return fmt::format("{} has {}", path, kKindTexts[size_t(kind)].advice);
+}
+
+UnsentInputWriter::UnsentInputWriter(std::string directory)
+    : directories_{std::move(directory), GetTemporaryDirectory()} {}
+
+void UnsentInputWriter::SaveRejectedEvent(size_t file_index, const InputBatch& batch,
+                                          size_t record_index) {
+  SaveRecords({file_index, UnsentKind::kRejected}, batch, record_index, 1);
+}
+
+void UnsentInputWriter::SaveBatch(size_t file_index, const InputBatch& batch) {
+  SaveRecords({file_index, UnsentKind::kUnsent}, batch, 0, batch.record_offsets.size());
+}
+
+Status UnsentInputWriter::SaveRemainder(size_t file_index, BatchReader& reader) {
+  while (!reader.IsAtEnd()) {
+    const StatusOr<InputBatch> batch = reader.ReadBatch();
+    if (!batch.ok()) break;
+    SaveBatch(file_index, *batch);
+  }
+  std::string header = reader.FormatCsvHeader();
+  if (!header.empty()) header.insert(0, kUnparsedCsvWarning);
+  while (true) {
+    ASSIGN_OR_RETURN(const std::string text, reader.TakeUnparsedText());
+    if (text.empty()) break;
+    AppendBytes({file_index, UnsentKind::kUnparsed}, ".txt", header, text);
+  }
+  while (true) {
+    ASSIGN_OR_RETURN(const std::string bytes, reader.TakeUnverifiedBytes());
+    if (bytes.empty()) return OkStatus();
+    AppendBytes({file_index, UnsentKind::kUnverified}, reader.IsGzip() ? ".gz" : ".zst", "", bytes);
+  }
+}
+
+std::vector<UnsentFile> UnsentInputWriter::SyncFiles() {
+  for (auto& [key, output] : outputs_) CloseFile(output, key.second);
+  return closed_files_;
+}
+
+void UnsentInputWriter::SaveRecords(Key key, const InputBatch& batch, size_t first_index,
+                                    size_t count) {
+  if (count == 0) return;
+  std::string lines;
+  for (size_t index = first_index; index < first_index + count; ++index) {
+    const std::string_view text = batch.GetRecordText(index);
+    // Only an array can contain an invalid event that is no object.
+    const bool needs_array = batch.format == BatchFormat::kJson && !text.starts_with('{');
+    lines.append(needs_array ? "[" : "").append(text).append(needs_array ? "]\n" : "\n");
+  }
+  AppendBytes(key, kExtensions[size_t(batch.format)],
+              batch.format == BatchFormat::kJson ? "" : batch.GetPrefix(), lines);
+}
+
+void UnsentInputWriter::AppendBytes(Key key, std::string_view extension, std::string_view header,
+                                    std::string_view bytes) {
+  Output& output = outputs_[key];
+  while (output.directory_index < directories_.size()) {
+    const Status status = AppendToFile(output, key.second, extension, header, bytes);
+    if (status.ok()) return;
+    PrintWarning(status);
+    CloseFile(output, key.second);
+    if (++output.directory_index == directories_.size()) PrintLines(key.second, header);
+  }
+  PrintLines(key.second, bytes);
+}
+
+Status UnsentInputWriter::AppendToFile(Output& output, UnsentKind kind, std::string_view extension,
+                                       std::string_view header, std::string_view bytes) {
+  const bool is_new = output.file.Get() < 0;
+  if (is_new) {
+    const std::string& directory = directories_[output.directory_index];
+    const std::string name = fmt::format(
+        "waybill-{}-{}-XXXXXX{}", GetKindName(kind),
+        absl::FormatTime("%Y%m%dT%H%M%SZ", absl::Now(), absl::UTCTimeZone()), extension);
+    std::error_code error;
+    output.path =
+        std::filesystem::weakly_canonical(std::filesystem::absolute(directory, error), error) /
+        name;
+    const int descriptor = mkostemps(output.path.data(), int(extension.size()), O_CLOEXEC);
+    if (descriptor < 0) return MakeSystemError("create", "a file in " + directory);
+    output.file = FileDescriptor(descriptor);
+    RETURN_IF_ERROR(WriteFileRange(output.file, output.path, 0, header));
+  }
+  const uint64_t offset = is_new ? header.size() : output.size;
+  RETURN_IF_ERROR(WriteFileRange(output.file, output.path, offset, bytes));
+  output.size = offset + bytes.size();
+  // A feed may run for weeks after its first rejection.
+  if (is_new && kind == UnsentKind::kRejected) {
+    PrintDiagnostic("writing the rejected events to " + EscapeText(output.path));
+  }
+  return OkStatus();
+}
+
+void UnsentInputWriter::CloseFile(Output& output, UnsentKind kind) {
+  const FileDescriptor file = std::move(output.file);
+  if (file.Get() < 0) return;
+  const uint64_t size = std::exchange(output.size, 0);
+  if (size == 0) {
+    unlink(output.path.c_str());
+    return;
+  }
+  // A failed write may have left a truncated row.
+  if (ftruncate(file.Get(), off_t(size)) != 0)
+    PrintWarning(MakeSystemError("truncate", output.path));
+  PrintWarning(SyncFileAndDirectory(file, output.path));
+  closed_files_.push_back({kind, output.path});
+}
+
+}  // namespace waybill

@@ -1,0 +1,146 @@
+#include "cli/client/unsent_input.h"
+
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <fstream>
+#include <random>
+#include <sstream>
+#include <thread>
+
+#include "cli/client/input_spool.h"
+#include "event/batch_parser.h"
+#include "support/encoded_text.h"
+#include "support/input_sources.h"
+#include "support/temporary_directory.h"
+
+namespace waybill {
+namespace {
+
+using testing::ElementsAre;
+using testing::EndsWith;
+using testing::Pair;
+
+const std::string kCsvHeader = "shipment_id,event_time,note\n";
+
+class UnsentInputTest : public testing::Test {
+ protected:
+  // Returns the contents of each file.
+  std::map<UnsentKind, std::string> SaveRemainder(BatchReader& reader) {
+    UnsentInputWriter writer(directory_.GetPath());
+    reader.CloseSource();
+    EXPECT_EQ(writer.SaveRemainder(0, reader), OkStatus());
+    std::map<UnsentKind, std::string> contents;
+    for (const UnsentFile& file : writer.SyncFiles()) {
+      contents[file.kind] = (std::ostringstream() << std::ifstream(file.path).rdbuf()).str();
+      std::filesystem::remove(file.path);
+    }
+    return contents;
+  }
+
+  // Reads a pipe up to its first error.
+  std::map<UnsentKind, std::string> SaveAfterError(const std::string& input) {
+    SourcePipe pipe;
+    BatchReader reader(std::move(pipe.source), "pipe", {}, 100);
+    std::jthread producer([&] { pipe.WriteBytes(input); });
+    while (reader.ReadBatch().ok()) continue;
+    producer.join();
+    return SaveRemainder(reader);
+  }
+
+  TemporaryDirectory directory_;
+};
+
+// The weights make the reader withhold the rows of CSV.
+std::string FormatEvent(BatchFormat format, size_t index) {
+  if (format == BatchFormat::kCsv) {
+    return fmt::format("S{},1772716680000,{}\n", index, index == 7 ? "1.250" : "\"a\nb\"");
+  }
+  return fmt::format(R"({}{{"shipment_id":"S{}","event_time":1772716680000}}{})",
+                     format == BatchFormat::kNdjson ? ""
+                     : index == 0                   ? "["
+                                                    : ",",
+                     index, format == BatchFormat::kNdjson ? "\n" : "");
+}
+
+TEST_F(UnsentInputTest, BatchesAndFilesHaveEveryWholeEventOfAnyPrefixInOrder) {
+  for (uint32_t seed = 0; seed < 270; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const auto format = BatchFormat(seed % 3);
+    const auto encoding = ContentEncoding(seed / 3 % 3);
+    const BatchOptions options{.format = format};
+    const size_t whole_count = 1 + random() % 12;
+    std::string whole_text = format == BatchFormat::kCsv ? kCsvHeader : "";
+    std::string input = CompressText(whole_text, encoding);
+    for (size_t index = 0; index < whole_count; ++index) {
+      whole_text += FormatEvent(format, index);
+      input += CompressText(FormatEvent(format, index), encoding);
+    }
+    const std::string next_bytes = CompressText(FormatEvent(format, whole_count), encoding);
+    const std::string tail = next_bytes.substr(0, 2 + random() % (next_bytes.size() - 3));
+    input += tail;
+
+    SourcePipe pipe;
+    BatchReader reader(std::move(pipe.source), "pipe", {.format = format}, 1);
+    pipe.WriteBytes(input);
+    if (random() % 2 == 0) pipe.CloseWriter();
+    std::string rows;
+    for (size_t count = random() % (std::min<size_t>(whole_count, 7) + 1); count > 0; --count) {
+      rows += ParseBatch(reader.ReadBatch().value().body, options).value().rows;
+    }
+    auto contents = SaveRemainder(reader);
+    rows += ParseBatch(contents[UnsentKind::kUnsent], options).value().rows;
+    if (format == BatchFormat::kJson) whole_text += ']';
+    EXPECT_EQ(rows, ParseBatch(whole_text, options).value().rows);
+    if (encoding != ContentEncoding::kIdentity) {
+      EXPECT_EQ(contents[UnsentKind::kUnverified], tail);
+      EXPECT_EQ(contents[UnsentKind::kUnparsed], "");
+      continue;
+    }
+    const std::string& unparsed_text = contents[UnsentKind::kUnparsed];
+    EXPECT_THAT(unparsed_text, EndsWith(tail.substr(format == BatchFormat::kJson ? 1 : 0)));
+    EXPECT_FALSE(ParseBatch(unparsed_text, options).ok());
+  }
+}
+
+TEST_F(UnsentInputTest, RowsThatAStrayQuoteHasJoinedAreKept) {
+  std::string rows = "a,1772716680000,\"stray\n";
+  while (rows.size() < 2 * kMaxExportedEventSize) rows += "b,1772716680000,text\n";
+  rows += "c,1772716680000,\"\n";
+  auto contents = SaveAfterError(kCsvHeader + rows);
+  EXPECT_EQ(contents.size(), 1);
+  EXPECT_TRUE(contents[UnsentKind::kUnparsed].ends_with(kCsvHeader + rows));
+}
+
+TEST_F(UnsentInputTest, InputThatCannotBeDecodedIsKept) {
+  const std::string archive = std::string("PK\3\4") + "contents";
+  EXPECT_THAT(SaveAfterError(archive), ElementsAre(Pair(UnsentKind::kUnparsed, archive)));
+  EXPECT_THAT(SaveAfterError(CompressGzip(archive)),
+              ElementsAre(Pair(UnsentKind::kUnparsed, archive)));
+  EXPECT_THAT(SaveAfterError("no,header\n1,2\n"),
+              ElementsAre(Pair(UnsentKind::kUnparsed, "no,header\n1,2\n")));
+  const std::string lone_surrogate("\0\xdc}\0", 4);
+  EXPECT_THAT(SaveAfterError(EncodeUnicode("{}\n{") + lone_surrogate),
+              ElementsAre(Pair(UnsentKind::kUnparsed, "{" + lone_surrogate)));
+}
+
+TEST(InputSpoolTest, ReturnsItsBytesInOrderAcrossMemoryAndFile) {
+  std::mt19937 random(1);
+  InputSpool spool;
+  std::string appended_bytes;
+  std::string taken_bytes;
+  for (int step = 0; step < 40; ++step) {
+    const std::string bytes(random() % (InputSpool::kMaxMemorySize / 2), char(step));
+    ASSERT_EQ(spool.LimitMemory(), OkStatus());
+    spool.AppendBytes(bytes);
+    appended_bytes += bytes;
+    if (step % 5 != 4) continue;
+    const size_t size = appended_bytes.size() - taken_bytes.size();
+    ASSERT_EQ(spool.TakeBytes(step % 2 == 1 ? size : size / 3, taken_bytes), OkStatus());
+  }
+  EXPECT_TRUE(taken_bytes == appended_bytes);
+}
+
+}  // namespace
+}  // namespace waybill
