@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -80,19 +81,50 @@ class FileSource final : public InputSource {
   bool is_at_end_ = false;
 };
 
-// Returns a pipe with a copy of the bytes in pipe, or nothing if that is no pipe. A read would make
-// room, and so let a blocked producer write further bytes, which nobody would read.
-FileDescriptor CopyPipeBuffer(const FileDescriptor& pipe) {
-  const int capacity = fcntl(pipe.Get(), F_GETPIPE_SZ);
+int GetWaitingSize(const FileDescriptor& file) {
+  int size = 0;
+  return ioctl(file.Get(), FIONREAD, &size) == 0 ? size : 0;
+}
+
+std::string ReadWaitingBytes(const FileDescriptor& file) {
+  std::string bytes;
+  const int size = GetWaitingSize(file);
+  if (size > 0) AppendFromFile(file, "the pipe", size, bytes).IgnoreError();
+  return bytes;
+}
+
+// Leaves the bytes in a pipe. A read would make room, so that a blocked producer would continue.
+std::string CopyWaitingBytes(const FileDescriptor& file) {
+  const int capacity = fcntl(file.Get(), F_GETPIPE_SZ);
   std::array<int, 2> ends{};
-  if (capacity < 0 || pipe2(ends.data(), O_CLOEXEC) != 0) return FileDescriptor();
-  FileDescriptor read_end(ends[0]);
+  if (capacity < 0 || pipe2(ends.data(), O_CLOEXEC) != 0) return ReadWaitingBytes(file);
+  const FileDescriptor read_end(ends[0]);
   const FileDescriptor write_end(ends[1]);
-  if (fcntl(write_end.Get(), F_SETPIPE_SZ, capacity) < 0 ||
-      tee(pipe.Get(), write_end.Get(), capacity, SPLICE_F_NONBLOCK) < 0) {
-    return FileDescriptor();
+  fcntl(write_end.Get(), F_SETPIPE_SZ, capacity);
+  tee(file.Get(), write_end.Get(), capacity, SPLICE_F_NONBLOCK);
+  return ReadWaitingBytes(read_end);
+}
+
+// Returns no descriptor if pipe is something else, or belongs to another user.
+FileDescriptor ReopenPipe(const FileDescriptor& pipe, int access_mode) {
+  if (fcntl(pipe.Get(), F_GETPIPE_SZ) < 0) return FileDescriptor();
+  const std::string path = fmt::format("/proc/self/fd/{}", pipe.Get());
+  return OpenFileDescriptor(path, access_mode | O_NONBLOCK).value_or(FileDescriptor());
+}
+
+// Returns the unread bytes of the producer's successful writes. Its later ones fail.
+std::string CloseStream(FileDescriptor file) {
+  shutdown(file.Get(), SHUT_RD);  // Of a socket.
+  // It keeps the buffer without being a reader, and so shows a write between a copy and a close.
+  const FileDescriptor write_end = ReopenPipe(file, O_WRONLY);
+  while (true) {
+    const int size = GetWaitingSize(write_end);
+    std::string bytes = CopyWaitingBytes(file);
+    file = FileDescriptor();
+    if (GetWaitingSize(write_end) <= size) return bytes;
+    file = ReopenPipe(write_end, O_RDONLY);
+    if (file.Get() < 0) return bytes;
   }
-  return read_end;
 }
 
 // A pipe, a FIFO, a socket or a device.
@@ -128,11 +160,7 @@ class StreamSource final : public InputSource {
   }
 
   void Close() override {
-    FileDescriptor file = std::move(file_);
-    if (FileDescriptor copy = CopyPipeBuffer(file); copy.Get() >= 0) file = std::move(copy);
-    if (int size = 0; ioctl(file.Get(), FIONREAD, &size) == 0 && size > 0) {
-      AppendFromFile(file, "the pipe", size, last_bytes_).IgnoreError();
-    }
+    if (file_.Get() >= 0) last_bytes_ = CloseStream(std::move(file_));
   }
 
  private:

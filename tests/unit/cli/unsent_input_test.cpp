@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <random>
@@ -123,6 +124,25 @@ TEST_F(UnsentInputTest, InputThatCannotBeDecodedIsKept) {
   const std::string lone_surrogate("\0\xdc}\0", 4);
   EXPECT_THAT(SaveAfterError(EncodeUnicode("{}\n{") + lone_surrogate),
               ElementsAre(Pair(UnsentKind::kUnparsed, "{" + lone_surrogate)));
+}
+
+TEST(InputSourceTest, ClosedPipeGivesEveryByteWhoseWriteSucceeded) {
+  const auto previous_handler = std::signal(SIGPIPE, SIG_IGN);
+  for (int round = 0; round < 200; ++round) {
+    SourcePipe pipe;
+    size_t written_size = 0;
+    std::thread producer([&] {
+      while (write(pipe.writer.Get(), "x", 1) == 1) ++written_size;
+    });
+    std::string bytes;
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(1);
+    EXPECT_EQ(pipe.source->ReadAhead(deadline, bytes), OkStatus());
+    pipe.source->Close();
+    producer.join();
+    EXPECT_EQ(pipe.source->ReadAhead(deadline, bytes), OkStatus());
+    EXPECT_EQ(bytes.size(), written_size);
+  }
+  std::signal(SIGPIPE, previous_handler);
 }
 
 TEST(InputSpoolTest, ReturnsItsBytesInOrderAcrossMemoryAndFile) {
