@@ -21,10 +21,6 @@ Request MakeRequest(const QueryBody& body) {
   return request;
 }
 
-std::string_view GetCursorPrefix(const QueryBody& body) {
-  return body.filter.matching() == proto::FIELD_MATCHING_FLEXIBLE ? kFlexibleCursorPrefix : "";
-}
-
 StatusOr<proto::ScanRequest> MakeScanRequest(const EndpointCall& call, const QueryBody& body) {
   const Parameters& parameters = call.parameters;
   auto request = MakeRequest<proto::ScanRequest>(body);
@@ -34,9 +30,16 @@ StatusOr<proto::ScanRequest> MakeScanRequest(const EndpointCall& call, const Que
   request.set_max_row_count(limit.value_or(kDefaultPageRowCount));
   request.set_max_byte_count(kMaxPageBytes);
   if (const std::string* const cursor = parameters.FindValue("cursor")) {
-    std::string_view position = std::string_view(*cursor).substr(GetCursorPrefix(body).size());
+    std::string_view position = *cursor;
     ASSIGN_OR_RETURN(const LogIndex version, ConsumeCursorToken(position, call.cluster_id));
     request.set_after_tie_count(ConsumeTieCount(position));
+    const std::string_view prefix = GetCursorPrefix(body.filter.matching());
+    if (!position.starts_with(prefix)) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "cursor {} is not a next_cursor of a query; start again without a cursor",
+                       QuoteText(*cursor));
+    }
+    position.remove_prefix(prefix.size());
     ASSIGN_OR_RETURN(const ScanKey after, ParseScanCursor(position, is_descending));
     ToProto(after, request.mutable_after());
     RequireNewestVersion(version, *request.mutable_options());
@@ -99,7 +102,7 @@ EndpointResult AnswerQuery(EndpointCall& call, const QueryBody& body, Duration t
     }
     const bool should_count_ties =
         page->IsTruncated() && call.router.GetTopology()->HasFeature(kOrderStampFeature);
-    auto render_page = [page, prefix = GetCursorPrefix(body),
+    auto render_page = [page, prefix = GetCursorPrefix(body.filter.matching()),
                         suffix = FormatTieCount(should_count_ties ? page->CountLastTies() : 0) +
                                  MakeCursorSuffix(call, page->GetManifestVersion())] {
       return RenderPage(*page, prefix, suffix);

@@ -2,12 +2,14 @@
 
 #include "event/event_parser.h"
 #include "event/json_number.h"
+#include "event/timestamp.h"
 #include "gateway/read_request.h"
 #include "gateway/routing.h"
 #include "manifest/proto_conversion.h"
 #include "query/accumulator.h"
 #include "query/json_cell.h"
 #include "query/row_filter.h"
+#include "query/value_order.h"
 
 namespace waybill {
 namespace {
@@ -24,14 +26,16 @@ Status CheckParsedCount(int count) {
 
 StatusOr<proto::FieldMatching> ChooseFieldMatching(const EndpointCall& call) {
   RETURN_IF_ERROR(CheckTopology(call.router.GetTopology()));
-  const bool has_feature = call.router.GetTopology()->HasFeature(kFieldMatchingFeature);
+  const bool has_feature = call.router.GetTopology()->HasFeature(kValueOrderFeature);
   const std::string* const cursor = call.parameters.FindValue("cursor");
-  const bool is_flexible = cursor ? cursor->starts_with(kFlexibleCursorPrefix) : has_feature;
-  if (is_flexible && !has_feature) {
+  const bool has_value_order =
+      cursor ? cursor->starts_with(GetCursorPrefix(proto::FIELD_MATCHING_VALUE_ORDER))
+             : has_feature;
+  if (has_value_order && !has_feature) {
     return absl::UnavailableError(
         "the cursor is of a later cluster version than this node has received");
   }
-  return is_flexible ? proto::FIELD_MATCHING_FLEXIBLE : proto::FIELD_MATCHING_LITERAL;
+  return has_value_order ? proto::FIELD_MATCHING_VALUE_ORDER : proto::FIELD_MATCHING_FLEXIBLE;
 }
 
 class QueryBodyReader {
@@ -48,6 +52,9 @@ class QueryBodyReader {
     ASSIGN_OR_RETURN(const proto::FieldMatching matching, ChooseFieldMatching(call_));
     body_.filter.set_matching(matching);
     grouping_.set_matching(matching);
+    if (matching == proto::FIELD_MATCHING_VALUE_ORDER) {
+      RETURN_IF_ERROR(AddContext(ResolveLocalBounds(), R"(member "where")"));
+    }
     RETURN_IF_ERROR(AddContext(ResolveTimeConditions(), R"(member "where": field "event_time")"));
     if (grouping_.keys_size() + grouping_.aggregates_size() > 0) {
       if (grouping_.aggregates().empty()) grouping_.add_aggregates();  // A count.
@@ -171,15 +178,33 @@ class QueryBodyReader {
     return std::string(FindJsonMember(members, R"("")"));
   }
 
+  // Gives the bounds of extra fields that are local times the offset of "timezone".
+  Status ResolveLocalBounds() {
+    ASSIGN_OR_RETURN(const auto time_zone, call_.parameters.GetTimeZone());
+    if (!time_zone) return OkStatus();
+    const auto resolve_bound = [&](proto::Bound& bound) -> Status {
+      const std::optional<TimeCell> time = ParseTimeCell(bound.cell());
+      if (!time || time->kind != kLocalTime) return OkStatus();
+      std::string text = FormatTimestamp(time->local_time_us);
+      text.pop_back();  // The Z.
+      ASSIGN_OR_RETURN(const int64_t time_us, call_.parameters.ParseTime(text, time_zone));
+      bound.set_offset_seconds(int32_t((time->local_time_us - time_us) * 1us / 1s));
+      return OkStatus();
+    };
+    for (proto::Condition& condition : *body_.filter.mutable_conditions()) {
+      if (condition.has_lower()) RETURN_IF_ERROR(resolve_bound(*condition.mutable_lower()));
+      if (condition.has_upper()) RETURN_IF_ERROR(resolve_bound(*condition.mutable_upper()));
+    }
+    return OkStatus();
+  }
+
   Status ResolveTimeConditions() {
-    const bool is_flexible = body_.filter.matching() == proto::FIELD_MATCHING_FLEXIBLE;
     auto& conditions = *body_.filter.mutable_conditions();
     for (auto condition = conditions.begin(); condition != conditions.end();) {
       const bool is_time = condition->field() == "event_time";
       if (is_time) {
         RETURN_IF_ERROR(ResolveTimeCondition(*condition));
-      } else if (is_flexible &&
-                 FindEventFieldInAnySpelling(condition->field()) == kEventTimeIndex) {
+      } else if (FindEventFieldInAnySpelling(condition->field()) == kEventTimeIndex) {
         RETURN_IF_ERROR(ResolveAmbiguousTimeCondition(*condition));
       }
       // The read's time range replaces a range of times.

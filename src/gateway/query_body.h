@@ -10,9 +10,11 @@
 
 namespace waybill {
 
-// Precedes the cursor of a scan with FIELD_MATCHING_FLEXIBLE, so that all pages of a scan match
-// alike, even if the upgrade is finalized between them.
-inline constexpr std::string_view kFlexibleCursorPrefix = "f";
+// Precedes the cursor of a scan, so that all of its pages match alike, even if the upgrade is
+// finalized between them.
+constexpr std::string_view GetCursorPrefix(proto::FieldMatching matching) {
+  return matching == proto::FIELD_MATCHING_VALUE_ORDER ? "g" : "f";
+}
 
 struct QueryBody {
   proto::ReadOptions options;

@@ -5,6 +5,7 @@
 
 #include "event/json_text.h"
 #include "query/json_cell.h"
+#include "query/value_order.h"
 
 namespace waybill {
 namespace {
@@ -74,7 +75,10 @@ void Accumulator::SetGroupCount(size_t group_count) {
   counts_.resize(group_count);
   if (HasBinarySums()) sums_.resize(group_count);
   if (HasDecimalSums()) decimal_sums_.resize(group_count);
-  if (HasExtremes()) extreme_cells_.resize(group_count);
+  if (HasExtremes()) {
+    extreme_cells_.resize(group_count);
+    time_kinds_.resize(group_count);
+  }
 }
 
 Status Accumulator::AddBatch(ColumnBatch& batch, const RowSelection& rows,
@@ -120,6 +124,9 @@ Status Accumulator::AddFlexibleValues(uint32_t group_id, const PathValues& value
   for (const std::string_view cell : values.cells) {
     if (IsLocalizedNumber(cell)) return MakeNotationError(cell);
     if (HasExtremes()) {
+      if (const auto time = reader_->HasValueOrder() ? ParseTimeCell(cell) : std::nullopt) {
+        time_kinds_[group_id] |= time->kind;
+      }
       if (IsNumberOrString(cell)) AddCell(group_id, ConvertNumericString(cell, number_buffer_), 1);
     } else if (const std::optional<JsonNumber> number = ParseNumericCell(cell)) {
       const std::optional<size_t> allocated_bytes = decimal_sums_[group_id].AddNumber(*number);
@@ -153,7 +160,8 @@ void Accumulator::AddCell(uint32_t group_id, std::string_view cell, uint64_t val
   if (!HasExtremes()) return;
   std::string& extreme = extreme_cells_[group_id];
   if (!is_first) {
-    const auto order = CompareCells(reader_->GetKind(), cell, extreme);
+    const auto order = reader_->HasValueOrder() ? CompareByValue(cell, extreme)
+                                                : CompareCells(reader_->GetKind(), cell, extreme);
     if (aggregate_.function() == proto::AGGREGATE_FUNCTION_MIN ? order >= 0 : order <= 0) return;
   }
   const size_t old_capacity = extreme.capacity();
@@ -163,7 +171,10 @@ void Accumulator::AddCell(uint32_t group_id, std::string_view cell, uint64_t val
 
 Status Accumulator::AddMessage(uint32_t group_id, const proto::PartialAggregate& message) {
   if (message.value_count() == 0) return OkStatus();
-  if (HasExtremes()) RETURN_IF_ERROR(CheckCell(reader_->GetKind(), message.extreme_cell()));
+  if (HasExtremes()) {
+    RETURN_IF_ERROR(CheckCell(reader_->GetKind(), message.extreme_cell()));
+    time_kinds_[group_id] |= message.time_kinds();
+  }
   AddCell(group_id, message.extreme_cell(), message.value_count());
   if (!HasSums()) return OkStatus();
   if (HasDecimalSums()) {
@@ -179,14 +190,17 @@ Status Accumulator::AddMessage(uint32_t group_id, const proto::PartialAggregate&
 size_t Accumulator::GetMemoryBytes() const {
   return allocated_bytes_ + counts_.capacity() * sizeof(uint64_t) +
          sums_.capacity() * sizeof(ExactSum) + decimal_sums_.capacity() * sizeof(DecimalSum) +
-         extreme_cells_.capacity() * sizeof(std::string);
+         extreme_cells_.capacity() * sizeof(std::string) + time_kinds_.capacity();
 }
 
 void Accumulator::StoreMessage(uint32_t group_id, proto::PartialAggregate& message) const {
   message.set_value_count(counts_[group_id]);
   if (HasDecimalSums()) message.set_decimal_sum(decimal_sums_[group_id].FormatSum());
   if (HasBinarySums()) sums_[group_id].StoreMessage(*message.mutable_sum());
-  if (HasExtremes()) message.set_extreme_cell(extreme_cells_[group_id]);
+  if (HasExtremes()) {
+    message.set_extreme_cell(extreme_cells_[group_id]);
+    message.set_time_kinds(time_kinds_[group_id]);
+  }
 }
 
 Status Accumulator::AppendJson(uint32_t group_id, std::string& output) const {
@@ -197,6 +211,7 @@ Status Accumulator::AppendJson(uint32_t group_id, std::string& output) const {
   } else if (count == 0) {
     output += "null";
   } else if (HasExtremes()) {
+    RETURN_IF_ERROR(CheckTimeKinds(time_kinds_[group_id]));
     AppendCellJson(reader_->GetKind(), extreme_cells_[group_id], output);
   } else if (HasDecimalSums()) {
     const std::optional<std::string> result = decimal_sums_[group_id].FormatQuotient(divisor);
@@ -208,6 +223,15 @@ Status Accumulator::AppendJson(uint32_t group_id, std::string& output) const {
     AppendCellJson(FieldKind::kNumber, EncodeNumberCell(result), output);
   }
   return OkStatus();
+}
+
+Status Accumulator::CheckTimeKinds(uint8_t time_kinds) const {
+  if ((time_kinds & kInstantTime) == 0 || time_kinds == kInstantTime) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument,
+                   "aggregate {}: field {} has both RFC 3339 times and times without a UTC offset "
+                   "or in another spelling, so their order is unknown; store times as "
+                   "2026-03-05T13:18:00+01:00, or exclude these events",
+                   QuoteText(FormatAggregateName(aggregate_)), QuoteText(aggregate_.field()));
 }
 
 Status Accumulator::MakeNotationError(std::string_view cell) const {

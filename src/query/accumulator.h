@@ -35,7 +35,7 @@ class Accumulator {
 
   size_t GetMemoryBytes() const;
   void StoreMessage(uint32_t group_id, proto::PartialAggregate& message) const;
-  // Fails if the result is past the range of a double.
+  // Fails if the result is past the range of a double, or an extreme is of times without an order.
   Status AppendJson(uint32_t group_id, std::string& output) const;
 
  private:
@@ -51,6 +51,7 @@ class Accumulator {
                     std::span<const uint32_t> group_ids);
   void AddCells(StringColumn column, const RowSelection& rows, std::span<const uint32_t> group_ids);
   void AddCell(uint32_t group_id, std::string_view cell, uint64_t value_count);
+  Status CheckTimeKinds(uint8_t time_kinds) const;
   Status MakeNotationError(std::string_view cell) const;
   Status MakeOverflowError() const;
 
@@ -60,7 +61,8 @@ class Accumulator {
   std::vector<ExactSum> sums_;
   std::vector<DecimalSum> decimal_sums_;
   std::vector<std::string> extreme_cells_;
-  size_t allocated_bytes_ = 0;  // By the elements of those three vectors.
+  size_t allocated_bytes_ = 0;       // By the elements of those three vectors.
+  std::vector<uint8_t> time_kinds_;  // As in proto::PartialAggregate.
   std::string number_buffer_;
 };
 

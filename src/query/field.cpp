@@ -42,7 +42,8 @@ StatusOr<Field> Field::FromName(std::string_view name, proto::FieldMatching matc
     return MakeError(StatusCode::kInvalidArgument, "a field name has 1 to {} bytes, but {} has {}",
                      kMaxFieldNameSize, QuoteText(name), name.size());
   }
-  Field field{.is_flexible = matching == proto::FIELD_MATCHING_FLEXIBLE};
+  Field field{.is_flexible = matching != proto::FIELD_MATCHING_LITERAL,
+              .has_value_order = matching == proto::FIELD_MATCHING_VALUE_ORDER};
   AppendJsonString(name, field.quoted_name);
   if (name == "shipment_id") {
     field.kind = FieldKind::kShipmentId;

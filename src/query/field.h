@@ -27,9 +27,10 @@ struct Field {
   static StatusOr<Field> FromName(std::string_view name, proto::FieldMatching matching);
 
   FieldKind kind = FieldKind::kExtra;
-  size_t index = 0;          // In kStringFieldNames or kNumberFieldNames.
-  std::string quoted_name;   // As a canonical JSON string.
-  bool is_flexible = false;  // With FIELD_MATCHING_FLEXIBLE.
+  size_t index = 0;              // In kStringFieldNames or kNumberFieldNames.
+  std::string quoted_name;       // As a canonical JSON string.
+  bool is_flexible = false;      // Unless the matching is FIELD_MATCHING_LITERAL.
+  bool has_value_order = false;  // With FIELD_MATCHING_VALUE_ORDER.
   // The known field whose name differs only in spelling, as "status" does from "Status".
   std::optional<std::string_view> known_name;
 };
@@ -50,8 +51,9 @@ class FieldReader {
 
   FieldKind GetKind() const { return field_.kind; }
   const std::string& GetQuotedName() const { return field_.quoted_name; }
-  // Whether it is an extra field with FIELD_MATCHING_FLEXIBLE.
+  // Both are false for a known field.
   bool IsFlexible() const { return field_.is_flexible && field_.kind == FieldKind::kExtra; }
+  bool HasValueOrder() const { return field_.has_value_order && IsFlexible(); }
   // Returns false only if no row of batch has cell.
   bool MayContainCell(ColumnBatch& batch, std::string_view cell) const {
     return field_.kind != FieldKind::kString || batch.MayContainString(field_.index, cell);

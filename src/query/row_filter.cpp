@@ -101,12 +101,15 @@ RowFilter::Condition::Condition(Field field, proto::Condition message)
       message_(std::move(message)),
       has_number_(HasNumber(GetKind(), message_)) {
   std::sort(message_.mutable_cells()->begin(), message_.mutable_cells()->end());
+  if (!reader_.HasValueOrder()) return;
+  lower_time_ = ParseTimeCell(message_.lower().cell());
+  upper_time_ = ParseTimeCell(message_.upper().cell());
 }
 
 void RowFilter::Condition::FilterRows(ColumnBatch& batch, RowSelection& rows) {
-  localized_matches_.clear();
+  ambiguous_matches_.clear();
   if (!extra_condition_) return FilterRowsByOwnField(batch, rows);
-  extra_condition_->localized_matches_.clear();
+  extra_condition_->ambiguous_matches_.clear();
   const StringColumn members = batch.ReadExtraFields();
   PathValues values;
   RowSelection extra_rows;
@@ -138,7 +141,7 @@ void RowFilter::Condition::FilterRowsByOwnField(ColumnBatch& batch, RowSelection
   if (const auto unconverted_rows = reader_.GetUnconvertedRows(); !unconverted_rows.empty()) {
     KeepRows(rows, [&](uint16_t row_index) {
       return std::ranges::binary_search(unconverted_rows, row_index)
-                 ? std::ranges::binary_search(localized_matches_, row_index, {},
+                 ? std::ranges::binary_search(ambiguous_matches_, row_index, {},
                                               &RowCell::row_index)
                  : AcceptsCell(column.GetValue(row_index));
     });
@@ -165,22 +168,33 @@ bool RowFilter::Condition::AcceptsCell(std::string_view cell) const {
            cell == expected;
   }
   if (!IsRange(message_)) return std::binary_search(cells.begin(), cells.end(), cell);
-  return (!message_.has_lower() || IsWithinBound(cell, message_.lower(), /*is_lower=*/true)) &&
-         (!message_.has_upper() || IsWithinBound(cell, message_.upper(), /*is_lower=*/false));
+  return IsWithinRange(cell, /*unordered_result=*/false);
 }
 
 bool RowFilter::Condition::AcceptsFlexibleCell(RowCell value) {
   const auto is_exact_match = [this](std::string_view cell) {
     if (AcceptsCell(cell)) return true;
     if (!has_number_) return false;
-    const std::string_view number = ConvertNumericString(cell, number_buffer_);
+    std::string_view number = ConvertNumericString(cell, number_buffer_);
+    // As a value, "007" is an id that differs from 7. Its rank is that of 7 all the same.
+    if (number.data() == cell.data() && reader_.HasValueOrder() && IsRange(message_)) {
+      number = ConvertPaddedNumber(cell, number_buffer_);
+    }
     return number.data() != cell.data() && AcceptsCell(number);
   };
-  const auto is_localized_match = [&](std::string_view cell) {
-    return AcceptsLocalizedNumber({value.row_index, cell});
+  const auto is_ambiguous_match = [&](std::string_view cell) {
+    return has_number_ ? AcceptsLocalizedNumber({value.row_index, cell})
+                       : AcceptsAmbiguousTime({value.row_index, cell});
   };
   return HasAcceptedValue(value.cell, is_exact_match) ||
-         (has_number_ && HasAcceptedValue(value.cell, is_localized_match));
+         ((has_number_ || lower_time_ || upper_time_) &&
+          HasAcceptedValue(value.cell, is_ambiguous_match));
+}
+
+bool RowFilter::Condition::AcceptsAmbiguousTime(RowCell value) {
+  if (IsAbsent(value.cell) || !IsWithinRange(value.cell, /*unordered_result=*/true)) return false;
+  ambiguous_matches_.push_back(value);
+  return true;
 }
 
 bool RowFilter::Condition::AcceptsLocalizedNumber(RowCell value) {
@@ -190,13 +204,22 @@ bool RowFilter::Condition::AcceptsLocalizedNumber(RowCell value) {
     if (GetKind() == FieldKind::kExtra) return AcceptsCell(*cell);
     return AcceptsCell(EncodeNumberCell(ConvertJsonCellToDouble(*cell)));
   });
-  if (is_accepted) localized_matches_.push_back(value);
+  if (is_accepted) ambiguous_matches_.push_back(value);
   return is_accepted;
 }
 
 Status RowFilter::Condition::CheckNotation(const RowSelection& rows) const {
-  for (const auto& [row_index, cell] : localized_matches_) {
+  for (const auto& [row_index, cell] : ambiguous_matches_) {
     if (!std::binary_search(rows.begin(), rows.end(), row_index)) continue;
+    if (!has_number_) {
+      return MakeError(
+          StatusCode::kInvalidArgument,
+          "\"where\": field {} has the time {}, whose order with a bound depends on a "
+          "UTC offset that one of them lacks; write both as 2026-03-05T13:18:00+01:00 "
+          "or both as 2026-03-05T13:18:00, state the zone of a bound with timezone, or "
+          "exclude these events",
+          QuoteText(message_.field()), QuoteText(GetJsonContents(cell)));
+    }
     return MakeError(StatusCode::kInvalidArgument,
                      "\"where\": field {} has the text {}, which may match as a number in "
                      "another notation; store such numbers as 1250.5, match them as "
@@ -206,13 +229,38 @@ Status RowFilter::Condition::CheckNotation(const RowSelection& rows) const {
   return extra_condition_ ? extra_condition_->CheckNotation(rows) : OkStatus();
 }
 
-bool RowFilter::Condition::IsWithinBound(std::string_view cell, const proto::Bound& bound,
-                                         bool is_lower) const {
+bool RowFilter::Condition::IsWithinRange(std::string_view cell, bool unordered_result) const {
+  const auto is_within = [&](const proto::Bound& bound, const std::optional<TimeCell>& time,
+                             std::partial_ordering expected_order) {
+    const std::optional<std::partial_ordering> order = CompareWithBound(cell, bound, time);
+    if (order == std::partial_ordering::unordered) return unordered_result;
+    return order == expected_order ||
+           (bound.is_inclusive() && order == std::partial_ordering::equivalent);
+  };
+  return (!message_.has_lower() ||
+          is_within(message_.lower(), lower_time_, std::partial_ordering::greater)) &&
+         (!message_.has_upper() ||
+          is_within(message_.upper(), upper_time_, std::partial_ordering::less));
+}
+
+std::optional<std::partial_ordering> RowFilter::Condition::CompareWithBound(
+    std::string_view cell, const proto::Bound& bound, const std::optional<TimeCell>& time) const {
   if (GetKind() == FieldKind::kExtra && GetJsonType(cell) != GetJsonType(bound.cell())) {
-    return false;
+    return std::nullopt;
   }
-  const auto order = CompareCells(GetKind(), cell, bound.cell());
-  return order == 0 ? bound.is_inclusive() : (order > 0) == is_lower;
+  if (time) {
+    const std::optional<TimeCell> value = ParseTimeCell(cell);
+    // Both may have one spelling that is not RFC 3339, such as 2026-03-05 13:18.
+    if (value && (value->kind == kInstantTime || time->kind == kInstantTime ||
+                  (value->kind == kLocalTime && time->kind == kLocalTime))) {
+      return CompareWithTimeBound(
+          *value, *time,
+          bound.has_offset_seconds() ? std::optional(bound.offset_seconds()) : std::nullopt);
+    }
+    // A date may also be the prefix of other strings.
+    if (time->kind == kInstantTime) return std::nullopt;
+  }
+  return CompareCells(GetKind(), cell, bound.cell());
 }
 
 }  // namespace waybill

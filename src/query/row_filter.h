@@ -9,6 +9,7 @@
 #include "common/range.h"
 #include "proto/query.pb.h"
 #include "query/field.h"
+#include "query/value_order.h"
 
 namespace waybill {
 
@@ -27,7 +28,8 @@ class RowFilter {
 
   bool IsEmpty() const { return conditions_.empty(); }
   // Removes the rows that fail a condition. It reads no further column once none is left. Fails
-  // if a row matches only by a possible value of a localized number (IsLocalizedNumber).
+  // if a row matches only by a possible value of a localized number (IsLocalizedNumber) or of a
+  // time.
   Status FilterRows(ColumnBatch& batch, RowSelection& rows);
 
  private:
@@ -39,7 +41,7 @@ class RowFilter {
 
     FieldKind GetKind() const { return reader_.GetKind(); }
     void FilterRows(ColumnBatch& batch, RowSelection& rows);
-    // Fails if the last FilterRows has kept one of rows only because of a localized number.
+    // Fails if the last FilterRows has kept one of rows only because of an ambiguous value.
     Status CheckNotation(const RowSelection& rows) const;
 
    private:
@@ -47,16 +49,24 @@ class RowFilter {
     bool AcceptsCell(std::string_view cell) const;
     // Also tries the numbers that a string may spell, and the elements of an array.
     bool AcceptsFlexibleCell(RowCell value);
-    // Adds an accepted value to localized_matches_.
+    // Both add a value that may match to ambiguous_matches_.
     bool AcceptsLocalizedNumber(RowCell value);
-    bool IsWithinBound(std::string_view cell, const proto::Bound& bound, bool is_lower) const;
+    bool AcceptsAmbiguousTime(RowCell value);
+    // unordered_result is the outcome of a comparison of times that has no certain one.
+    bool IsWithinRange(std::string_view cell, bool unordered_result) const;
+    // time is that of bound. Returns nothing if cell has another type.
+    std::optional<std::partial_ordering> CompareWithBound(
+        std::string_view cell, const proto::Bound& bound,
+        const std::optional<TimeCell>& time) const;
 
     FieldReader reader_;
     proto::Condition message_;  // Its cells are sorted.
     std::vector<uint8_t> accepted_codes_;
     std::string number_buffer_;
     bool has_number_ = false;  // Among the values and bounds.
-    std::vector<RowCell> localized_matches_;
+    std::optional<TimeCell> lower_time_;
+    std::optional<TimeCell> upper_time_;
+    std::vector<RowCell> ambiguous_matches_;
     std::unique_ptr<Condition> extra_condition_;  // See proto::Condition.
   };
 

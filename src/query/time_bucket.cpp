@@ -17,7 +17,7 @@ constexpr std::array<std::string_view, 6> kUnitNames = {"minute", "hour",  "day"
 
 bool TimeBuckets::IsUnitName(std::string_view name, proto::FieldMatching matching) {
   const std::optional<TimeBuckets> buckets = FromName(name, {});
-  return buckets && (buckets->unit_ <= Unit::kDay || matching == proto::FIELD_MATCHING_FLEXIBLE);
+  return buckets && (buckets->unit_ <= Unit::kDay || matching != proto::FIELD_MATCHING_LITERAL);
 }
 
 std::optional<TimeBuckets> TimeBuckets::FromName(std::string_view unit_name,

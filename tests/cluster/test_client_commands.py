@@ -220,29 +220,3 @@ def test_bench(shared_cluster):
 )
 def test_empty_argument_does_not_select_the_default(arguments):
     assert "the value is empty" in run_waybill(*arguments.split(), "", expected_exit_code=2).stderr
-
-
-@pytest.mark.parametrize(
-    "value", ["lost,dock=7", "lost,weight_kg>=20", "lost AND dock==7", "lost carrier=A"]
-)
-def test_where_refuses_a_second_condition_after_a_value(shared_cluster, value):
-    result = shared_cluster.run_command("query", f"--where=status={value}", expected_exit_code=1)
-    assert "write one condition in each --where" in result.stderr
-
-
-@pytest.mark.parametrize(
-    ("value", "operand"),
-    [
-        ("YQ==", "Yg==,YQ==,Yw=="),
-        ("/?a=1&b=2", "/?a=1&b=2"),
-        ("t > 5", "t > 5"),
-        ("b=2", r"a=1,b\=2"),
-        ("a,b=2", r"a\,b=2"),
-    ],
-)
-def test_where_matches_a_value_with_an_operator(shared_cluster, api, value, operand):
-    [event] = make_batch(1, note=value)
-    api.save_events([event])
-    flags = f"--where=shipment_id={event['shipment_id']}", f"--where=note={operand}"
-    result = shared_cluster.run_command("query", *flags, "--consistency=strong", "--csv")
-    assert event["shipment_id"] in result.stdout

@@ -17,18 +17,6 @@ from harness.upgrades import start_previous_release
 from harness.waiting import wait_until
 
 
-@mark_known_issue("05 is a string bound, and quotes are part of a value")
-@pytest.mark.parametrize("condition", ["dock>05", "status='in_transit'"])
-def test_where_matches_or_refuses_quotes_and_leading_zeros(shared_cluster, api, condition):
-    [event] = make_batch(1, dock=7)
-    api.save_events([event])
-    flags = f"--where=shipment_id={event['shipment_id']}", "--consistency=strong", "--csv"
-    result = shared_cluster.run_command(
-        "query", *flags, "--where", condition, expected_exit_code=None
-    )
-    assert result.returncode != 0 or event["shipment_id"] in result.stdout
-
-
 @mark_known_issue("nginx answers with the result of its last attempt")
 def test_nginx_recipe_keeps_a_503_beside_dead_nodes(tmp_path, base_port):
     def handle_request(target, _body):

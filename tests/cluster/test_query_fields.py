@@ -62,10 +62,43 @@ def test_numeric_strings_count_as_numbers(events):
 
     events.save_fields(*({"pieces": text} for text in ("007", " 8", "#8", "8.", "0x8")))
     assert events.get_rows(aggregates=["count:pieces"]) == [[10]]
-    assert events.count_matches({"pieces": {"gte": 5}}) == 3
+    assert events.count_matches({"pieces": {"gte": 5}}) == 4
     assert events.count_matches({"pieces": [7, 8, 10, 20]}) == 2
     assert events.count_matches({"pieces": ["007", "20"]}) == 1
     assert events.count_matches({"pieces": {"gte": "8"}}) == 2
+
+
+def test_zero_padded_number_does_not_silently_leave_a_range(events):
+    events.save_csv_column("dock", "08", "11", "12")
+    assert events.count_matches({"dock": {"lt": 12}}) == 2
+    assert events.get_rows(aggregates=["min:dock", "max:dock"]) == [["08", 12]]
+
+
+def test_times_in_an_extra_field_compare_as_instants(events):
+    early, late = "2027-01-10T01:00:00+08:00", "2027-01-09T15:00:00-08:00"
+    events.save_fields({"eta": early}, {"eta": [late]})
+    assert events.get_rows(aggregates=["min:eta", "max:eta[]"]) == [[early, late]]
+    events.save_fields({"eta": "unknown"})
+    [event] = events.send_query({"eta": {"lt": "2027-01-09T18:00:00Z"}}).parse_json()["events"]
+    assert event["eta"] == early
+    assert events.count_matches({"eta": {"gt": "2027-01-09T17:00:00Z"}}) == 1
+    assert events.count_matches({"eta": {"gte": "2027-01-09 18:00:00.0+01"}}) == 2
+    assert events.count_matches({"eta": {"gte": "2027-01-09", "lt": "2027-01-11"}}) == 2
+
+
+def test_time_without_an_offset_is_refused_where_the_offset_decides(events):
+    events.save_fields({"eta": "2027-01-10T01:00:00+08:00"})
+    where = {"eta": {"lt": "2027-01-10"}}
+    assert "UTC offset" in events.send_query(where).parse_error(400)["message"]
+    for zone_name, expected_count in ("UTC", 1), ("Asia/Tokyo", 0):
+        rows = events.get_rows(where=where, timezone=zone_name, aggregates=["count"])
+        assert rows == [[expected_count]]
+
+    events.save_fields({"eta": "2027-02-01 10:00:00"})
+    assert events.count_matches({"eta": {"gt": "2027-01-20T00:00:00Z"}}) == 1
+    response = events.send_query({"eta": {"gt": "2027-02-01T11:00:00Z"}})
+    assert "2027-02-01 10:00:00" in response.parse_error(400)["message"]
+    assert "UTC offset" in events.send_query(aggregates=["max:eta"]).parse_error(400)["message"]
 
 
 def test_sums_and_comparisons_keep_every_digit(events):

@@ -41,42 +41,41 @@ std::string QuoteString(std::string_view text) {
   return json;
 }
 
-// A backslash makes the next character literal.
-std::vector<std::string> SplitValues(std::string_view text) {
+// Returns the comma-separated values of operand, without their escapes and surrounding spaces. It
+// refuses whatever may be meant as syntax: an operator, a leading quote, or an unknown escape.
+StatusOr<std::vector<std::string>> ParseValues(std::string_view operand) {
+  constexpr std::string_view kEscapedCharacters = R"(\,<>='" )";
   std::vector<std::string> values(1);
-  for (size_t index = 0; index < text.size(); ++index) {
-    if (text[index] == ',') {
+  std::string spaces;  // They belong to the value only if more of it follows.
+  for (size_t index = 0; index < operand.size(); ++index) {
+    char character = operand[index];
+    if (character == ',') {
       values.emplace_back();
       continue;
     }
-    if (text[index] == '\\' && index + 1 < text.size()) ++index;
-    values.back() += text[index];
+    if (absl::ascii_isspace(character)) {
+      spaces += character;
+      continue;
+    }
+    if (character == '<' || character == '>' || character == '=') {
+      return absl::InvalidArgumentError(
+          R"(write one condition in each --where; within a value, write \=, \< or \>)");
+    }
+    if ((character == '\'' || character == '"') && values.back().empty()) {
+      return absl::InvalidArgumentError(
+          R"(write the value without quotes; if it starts with one, write \' or \")");
+    }
+    if (character == '\\') {
+      if (operand.find_first_of(kEscapedCharacters, index + 1) != index + 1) {
+        return absl::InvalidArgumentError(R"(within a value, write \\ for a backslash)");
+      }
+      character = operand[++index];
+    }
+    if (!values.back().empty()) values.back() += spaces;
+    spaces.clear();
+    values.back() += character;
   }
   return values;
-}
-
-// Whether operand has an unescaped operator after a conjunction or a known field's name, as in
-// lost,dock=7. Other operators are part of a value, such as a URL or padded base64.
-bool HasSecondCondition(std::string_view operand) {
-  constexpr auto kConjunctions = std::to_array<std::string_view>({",", " and ", " or ", "&&"});
-  const std::string lower_operand = absl::AsciiStrToLower(std::string(operand));
-  const std::string_view text = lower_operand;
-  bool has_conjunction = false;
-  for (size_t index = 0; index < text.size(); index += text[index] == '\\' ? 2 : 1) {
-    const std::string_view suffix = text.substr(index);
-    has_conjunction |= std::ranges::any_of(
-        kConjunctions, [&](std::string_view word) { return suffix.starts_with(word); });
-    const bool is_padding = suffix == "=" || suffix.starts_with("==") || suffix.starts_with("=,");
-    if (is_padding || suffix.substr(0, 1).find_first_of("<>=") != 0) continue;
-    if (has_conjunction) return true;
-    const std::string_view prefix = TrimSpaces(text.substr(0, index));
-    const size_t separator_index = prefix.find_last_of(" ;");
-    if (separator_index == std::string_view::npos) continue;
-    const StatusOr<Field> field =
-        Field::FromName(prefix.substr(separator_index + 1), proto::FIELD_MATCHING_LITERAL);
-    if (field.ok() && field->kind != FieldKind::kExtra) return true;
-  }
-  return false;
 }
 
 // False for text such as the hexadecimal id 53e1234567890, whose exponent no event can store.
@@ -86,14 +85,14 @@ bool IsStorableNumber(std::string_view text) {
   return number && AppendDecimal(NormalizeNumber(*number), canonical_text);
 }
 
-// Whether text, such as .5, +1 or 0,5, is meant as a number although JSON has no such spelling.
+// Whether text, such as .5, +1, 05 or 0,5, is meant as a number although JSON has no such spelling.
 bool IsMisspelledNumber(std::string_view text) {
   if (ParseJsonNumber(text)) return false;
   const bool has_plus_sign = text.starts_with('+');
   if (has_plus_sign || text.starts_with('-')) text.remove_prefix(1);
   return text.find_first_not_of("0123456789.,") == std::string_view::npos &&
          std::ranges::any_of(text, absl::ascii_isdigit) &&
-         (has_plus_sign || std::ranges::count(text, ',') > 0 || std::ranges::count(text, '.') == 1);
+         (has_plus_sign || std::ranges::count(text, ',') > 0 || std::ranges::count(text, '.') <= 1);
 }
 
 std::string FormatValue(FieldKind kind, std::string_view text) {
@@ -125,7 +124,7 @@ Status AddCondition(std::string_view text, std::map<std::string, FieldCondition>
   }
   ASSIGN_OR_RETURN(const Field field, Field::FromName(TrimSpaces(text.substr(0, index)),
                                                       proto::FIELD_MATCHING_LITERAL));
-  const std::string_view operand = TrimSpaces(text.substr(index + match->symbol.size()));
+  ASSIGN_OR_RETURN(const auto values, ParseValues(text.substr(index + match->symbol.size())));
   FieldCondition& condition = conditions[field.quoted_name];
   if (match->bound_name.empty()) {
     // Flags are ANDed, which one list of values cannot express.
@@ -133,27 +132,19 @@ Status AddCondition(std::string_view text, std::map<std::string, FieldCondition>
       return absl::InvalidArgumentError(
           "the field already has values; write FIELD=A,B to match any of several");
     }
-    if (HasSecondCondition(operand)) {
-      return absl::InvalidArgumentError(
-          R"(write one condition in each --where; within a value, write \=, \< or \>)");
-    }
-    for (const std::string& value : SplitValues(operand)) {
-      AddValue(field.kind, TrimSpaces(value), condition.values);
-    }
-  } else if (operand.empty()) {
+    for (const std::string& value : values) AddValue(field.kind, value, condition.values);
+  } else if (field.kind == FieldKind::kExtra &&
+             IsMisspelledNumber(fmt::to_string(fmt::join(values, ",")))) {
+    return absl::InvalidArgumentError(
+        "write a numeric bound as 5, 0.5 or 1250; to compare strings, pass the condition as JSON");
+  } else if (values.size() > 1) {
+    return absl::InvalidArgumentError(R"(a bound is one value; within it, write \, for a comma)");
+  } else if (values[0].empty()) {
     return absl::InvalidArgumentError(
         "the bound is empty; to compare with an empty string, pass the condition as JSON");
-  } else if (operand.find_first_of("<>=") != std::string_view::npos ||
-             operand.find_first_of("'\"") == 0) {
-    return absl::InvalidArgumentError(
-        "write one condition in each --where, without quotes around its bound; to compare with "
-        "such a string, pass the condition as JSON");
-  } else if (field.kind == FieldKind::kExtra && IsMisspelledNumber(operand)) {
-    return absl::InvalidArgumentError(
-        "write a numeric bound as 0.5 or 1250; to compare strings, pass the condition as JSON");
   } else {
     condition.bounds.push_back(
-        fmt::format("\"{}\":{}", match->bound_name, FormatValue(field.kind, operand)));
+        fmt::format("\"{}\":{}", match->bound_name, FormatValue(field.kind, values[0])));
   }
   if (condition.values.empty() || condition.bounds.empty()) return OkStatus();
   return absl::InvalidArgumentError("a field has either values or bounds, not both");

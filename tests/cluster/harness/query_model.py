@@ -29,7 +29,16 @@ EXTRA_VALUES = {
     "dock": list(range(12)),
     "mixed": [-2.5, 0, 7, 2**53 + 1, "7", "a", "a\tb", "a b", True, False, [1, "x"], {"k": None}],
     "price": [19.99, "4.99", "4.990", -0.1, "1e2", 100, "n/a", str(2**53 + 1), 2**53, ["4.99", 3]],
-    "code": ["007", "7", 7, "A7"],
+    "code": ["007", "7", 7, "A7", "-09", 8],
+    "eta": [
+        "2027-01-10T01:00:00+08:00",
+        "2027-01-09T17:00:00Z",
+        "2027-01-09 18:00:00.5+01:00",
+        "2027-01-09T15:00:00-08:00",
+        ["2027-01-09T22:45:00+05:45", "2027-01-08T23:00:00-01:00"],
+        "n/a",
+        7,
+    ],
     "box": [{"size": 1}, {"Size": "2"}, {"size": None}, [{"size": 2}, {"size": 3.5}, {}], [], "x"],
 }
 FIELD_VALUES = STRING_VALUES | NUMBER_VALUES | EXTRA_VALUES
@@ -44,11 +53,13 @@ INDIRECT_VALUES = {
 CONDITION_VALUES = FIELD_VALUES | INDIRECT_VALUES
 EXTRA_NAMES = [*EXTRA_VALUES, *INDIRECT_VALUES]
 # A sum refuses text with a digit, unless it is a JSON number.
-SUMMED_NAMES = [*NUMBER_VALUES, *(name for name in EXTRA_NAMES if name != "code")]
+SUMMED_NAMES = [*NUMBER_VALUES, *(name for name in EXTRA_NAMES if name not in ("code", "eta"))]
 SHIPMENT_IDS = [f"query-{number}" for number in range(3000)]
 COLUMNS = ["shipment_id", "event_time", "event_id", "batch", *CONDITION_VALUES]
 OPERATORS = {"gte": ">=", "gt": ">", "lt": "<", "lte": "<="}
 JSON_NUMBER = re.compile(r"-?(0|[1-9]\d*)(\.\d+)?([eE][-+]?\d+)?")
+PADDED_NUMBER = re.compile(r"-?0\d+")
+INSTANT = re.compile(r"\d{4}-\d\d-\d\d[T ].*(Z|[-+]\d\d:\d\d)")
 NUMBER_TYPES = "('integer', 'real')"
 
 
@@ -157,6 +168,22 @@ def convert_numeric_string(value):
     return json.loads(value) if isinstance(value, str) and JSON_NUMBER.fullmatch(value) else value
 
 
+def convert_padded_number(value):
+    return int(value) if isinstance(value, str) and PADDED_NUMBER.fullmatch(value) else value
+
+
+def convert_to_utc(value):
+    """Return None unless value is a time with an offset."""
+    if not (isinstance(value, str) and INSTANT.fullmatch(value)):
+        return None
+    return format_zoned_time(datetime.datetime.fromisoformat(value).astimezone(datetime.UTC))
+
+
+def get_extreme_key(value):
+    ordered_value = convert_to_utc(value) or convert_padded_number(value)
+    return isinstance(ordered_value, str), ordered_value, isinstance(value, str), value
+
+
 def list_matching_values(value):
     """Return every value with which a condition on an extra field is compared."""
     if isinstance(value, list):
@@ -174,7 +201,7 @@ def compute_extra_aggregate(function, concatenated_lists):
     )
     if function in ("min", "max"):
         select = min if function == "min" else max
-        return select(counts, key=lambda value: (isinstance(value, str), value), default=None)
+        return select(counts, key=get_extreme_key, default=None)
     numbers = {value: count for value, count in counts.items() if not isinstance(value, str)}
     if not numbers:
         return None
@@ -208,6 +235,19 @@ def build_condition(field, condition, parameters):
     return f"({' OR '.join(['FALSE'] + [f'{field} IS ?'] * len(values))})"
 
 
+def build_extra_condition(condition, parameters):
+    if not isinstance(condition, dict):
+        return build_condition("value", condition, parameters)
+    terms = []
+    for operator, bound in condition.items():
+        if instant := convert_to_utc(bound):
+            terms.append(build_condition("instant", {operator: instant}, parameters))
+        else:
+            column = "value" if isinstance(bound, str) else "unpadded_value"
+            terms.append(build_condition(column, {operator: bound}, parameters))
+    return " AND ".join(terms)
+
+
 def get_column(name):
     """SQLite's own names ignore letter case."""
     return f"extra_{EXTRA_NAMES.index(name)}" if name in EXTRA_NAMES else name
@@ -218,7 +258,7 @@ def build_field_condition(name, condition, parameters):
         return build_condition(name, condition, parameters)
     return (
         f"event_id IN (SELECT event_id FROM {get_column(name)}_matches "
-        f"WHERE {build_condition('value', condition, parameters)})"
+        f"WHERE {build_extra_condition(condition, parameters)})"
     )
 
 
@@ -257,7 +297,9 @@ class QueryModel:
         columns = [*map(get_column, COLUMNS), *(f"{column}_values" for column in extra_columns)]
         self.database.execute(f"CREATE TABLE events ({', '.join(columns)})")
         for column in extra_columns:
-            self.database.execute(f"CREATE TABLE {column}_matches (event_id, value)")
+            self.database.execute(
+                f"CREATE TABLE {column}_matches (event_id, value, unpadded_value, instant)"
+            )
         self.events_by_id = {}
 
     def add_events(self, events):
@@ -272,9 +314,14 @@ class QueryModel:
         )
         for name in EXTRA_NAMES:
             self.database.executemany(
-                f"INSERT INTO {get_column(name)}_matches VALUES (?, ?)",
+                f"INSERT INTO {get_column(name)}_matches VALUES (?, ?, ?, ?)",
                 [
-                    (event["event_id"], convert_to_sql(value))
+                    (
+                        event["event_id"],
+                        convert_to_sql(value),
+                        convert_to_sql(convert_padded_number(value)),
+                        convert_to_utc(value),
+                    )
                     for event in events
                     for value in list_matching_values(get_field_value(event, name))
                 ],

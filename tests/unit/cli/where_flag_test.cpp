@@ -18,8 +18,8 @@ TEST(WhereFlagTest, CombinesValuesAndBounds) {
             R"({"city":["a,\"b\"","c=d",null]})");
   EXPECT_EQ(FormatWhereJson(Flags{"x>=1", "x<2.5", "city>1", "city<=b"}).value(),
             R"({"city":{"gt":"1","lte":"b"},"x":{"gte":1,"lt":2.5}})");
-  EXPECT_EQ(FormatWhereJson(Flags{"x>=007", "x<2026-03-05"}).value(),
-            R"({"x":{"gte":"007","lt":"2026-03-05"}})");
+  EXPECT_EQ(FormatWhereJson(Flags{"x>=A07", "x<2026-03-05"}).value(),
+            R"({"x":{"gte":"A07","lt":"2026-03-05"}})");
   EXPECT_EQ(FormatWhereJson(Flags{R"({"x":[1]})"}).value(), R"({"x":[1]})");
 }
 
@@ -33,6 +33,17 @@ TEST(WhereFlagTest, RefusesABoundWithAnOperatorOrQuotes) {
     EXPECT_EQ(FormatWhereJson(Flags{text}).status().code(), StatusCode::kInvalidArgument) << text;
   }
   EXPECT_EQ(FormatWhereJson(Flags{"city>O'Hare"}).value(), R"({"city":{"gt":"O'Hare"}})");
+}
+
+TEST(WhereFlagTest, RefusesEveryUnescapedOperatorLeadingQuoteAndUnknownEscape) {
+  for (const char* const text :
+       {"status=lost,dock=", "status=lost&dock=7", "status=lost;dock=7", "status=lost dock==7",
+        "status='lost'", R"(status=lost, "found")", R"(path=C:\temp)", R"(path=a\)", "city>a,b",
+        "dock>05", "dock<=-007"}) {
+    EXPECT_EQ(FormatWhereJson(Flags{text}).status().code(), StatusCode::kInvalidArgument) << text;
+  }
+  EXPECT_EQ(FormatWhereJson(Flags{R"(a=YQ\=\=,\'x',C:\\t, \ y z\  )", R"(b>a\,b)", "c=05"}).value(),
+            R"({"a":["YQ==","'x'","C:\\t"," y z "],"b":{"gt":"a,b"},"c":["05"]})");
 }
 
 TEST(WhereFlagTest, RefusesWhatItCannotExpress) {
