@@ -54,9 +54,9 @@ paths:
           in: query
           description: Refuses ids that are padded, or that a spreadsheet has rounded or decorated.
           schema: {type: boolean, default: true}
-        - name: Waybill-Request-Id
+        - name: Idempotency-Key
           in: header
-          description: Unique for a request, and the same in each attempt of a proxy. See docs/api.md.
+          description: For at least a minute, a repeat with the same key and body gets the counts of the first attempt.
           schema: {type: string}
         - {name: Content-Encoding, in: header, schema: {type: string, enum: [identity, gzip, zstd]}}
       requestBody:
@@ -82,6 +82,7 @@ paths:
                 properties:
                   inserted: {$ref: "#/components/schemas/Count"}
                   duplicates: {$ref: "#/components/schemas/Count"}
+                  uncertain_duplicates: {$ref: "#/components/schemas/UncertainDuplicates"}
                   token: {$ref: "#/components/schemas/Token"}
                   rejected: {$ref: "#/components/schemas/RejectedEvents"}
         "503":
@@ -101,6 +102,7 @@ paths:
                     items: {$ref: "#/components/schemas/Count"}
                   inserted: {$ref: "#/components/schemas/Count"}
                   duplicates: {$ref: "#/components/schemas/Count"}
+                  uncertain_duplicates: {$ref: "#/components/schemas/UncertainDuplicates"}
                   token: {$ref: "#/components/schemas/Token"}
                   rejected: {$ref: "#/components/schemas/RejectedEvents"}
         default: {$ref: "#/components/responses/Error"}
@@ -236,6 +238,10 @@ paths:
         - $ref: "#/components/parameters/tokenHeader"
         - $ref: "#/components/parameters/consistency"
         - {name: cursor, in: query, description: Resumes after an event; see docs/api.md., schema: {type: string}}
+        - name: Waybill-Progress
+          in: header
+          description: Adds tabs while the scan is silent, and a final carriage return. HTTP/1.0 needs it.
+          schema: {type: string, enum: ["1"]}
       responses:
         "200":
           description: A failure midway leaves the last line incomplete, and omits the final chunk.
@@ -954,6 +960,11 @@ components:
                   last_event_time: {$ref: "#/components/schemas/Time"}
 
   schemas:
+    UncertainDuplicates:
+      type: integer
+      format: int64
+      minimum: 1
+      description: How many of the duplicates an earlier attempt may have inserted. Absent if none.
     Count: {type: integer, format: int64, minimum: 0}
     OptionalCount: {type: integer, format: int64, minimum: 0, nullable: true}
     Hex64: {type: string, pattern: "^[0-9a-f]{16}$"}

@@ -24,6 +24,7 @@ struct HttpRequest {
   std::string target;  // The path and query, percent-encoded.
   std::string content_type;
   std::string content_encoding;
+  std::string idempotency_key;
   std::string body;
   // If set, receives the body of a 200 response piece by piece, instead of HttpResponse::body. An
   // error that it returns ends the call. Once it has been called the request is not retried, so a

@@ -36,6 +36,9 @@ std::string FormatRequestHeader(const HttpRequest& request, std::string_view add
   if (!request.content_encoding.empty()) {
     fmt::format_to(output, "Content-Encoding: {}\r\n", request.content_encoding);
   }
+  if (!request.idempotency_key.empty()) {
+    fmt::format_to(output, "Idempotency-Key: {}\r\n", request.idempotency_key);
+  }
   if (request.accepts_progress) fmt::format_to(output, "{}: 1\r\n", kProgressHeaderName);
   if (request.method != "GET")
     fmt::format_to(output, "Content-Length: {}\r\n", request.body.size());

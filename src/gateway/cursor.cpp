@@ -87,7 +87,13 @@ std::string FormatCursorToken(ClusterId cluster_id, LogIndex manifest_version) {
 
 StatusOr<LogIndex> ConsumeCursorToken(std::string_view& cursor, ClusterId cluster_id) {
   const size_t separator_index = cursor.find(kTokenSeparator);
-  if (separator_index == std::string_view::npos) return LogIndex{0};
+  // Without its cluster, the position may mean another one here, and the page repeat events.
+  if (separator_index == std::string_view::npos) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "cursor {} is not a next_cursor of cluster version 3 or later; start again "
+                     "without a cursor",
+                     QuoteText(cursor));
+  }
   std::string_view token = cursor.substr(separator_index + 1);
   const auto words = ConsumeHexWords<2>(token, "");
   if (!words || !token.empty()) {

@@ -21,7 +21,7 @@ StatusOr<proto::LogPosition> ParseToken(std::string_view token, ClusterId cluste
 // The cursor of a timeline or a scan is a position, followed by the token of the page's manifest
 // version. Returns that suffix.
 std::string FormatCursorToken(ClusterId cluster_id, LogIndex manifest_version);
-// Removes the suffix from cursor, and returns its version, or 0 if there is none. Fails if another
+// Removes the suffix from cursor, and returns its version. Fails without a suffix, and if another
 // cluster issued it, since a restore changes the positions of equal times.
 StatusOr<LogIndex> ConsumeCursorToken(std::string_view& cursor, ClusterId cluster_id);
 

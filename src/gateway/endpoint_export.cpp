@@ -88,6 +88,14 @@ class ExportStream final : public BodyStream {
 }  // namespace
 
 EndpointResult ExportEvents(EndpointCall& call) {
+  if (!call.request.accepts_chunks && !call.request.accepts_progress) {
+    co_return MakeError(
+        StatusCode::kInvalidArgument,
+        "an HTTP/1.0 response has no terminator, so a broken export would look complete; use "
+        "HTTP/1.1 (in nginx, proxy_http_version 1.1), run `waybill export`, or send the header "
+        "{}: 1 and require the final carriage return",
+        kProgressHeaderName);
+  }
   proto::ExportRequest request;
   CO_RETURN_IF_ERROR(LoadReadOptions(call, *request.mutable_options()));
   const Status feature_status = call.router.GetTopology()->CheckFeature(kOrderStampFeature);
@@ -125,9 +133,12 @@ EndpointResult ExportEvents(EndpointCall& call) {
   ServerResponse response{.content_type = kNdjsonMediaType, .stream = std::move(stream)};
   response.extra_headers = fmt::format("{}: {}\r\n", kExportFormatHeaderName,
                                        has_timeline_order ? kTimelineOrderFormat : kRowOrderFormat);
+  // By default nginx would withhold the first lines and the progress bytes.
+  response.extra_headers += "X-Accel-Buffering: no\r\n";
   // It announces the end byte, in case the body breaks off before its first byte.
-  if (call.request.accepts_progress)
+  if (call.request.accepts_progress) {
     response.extra_headers += fmt::format("{}: 1\r\n", kProgressHeaderName);
+  }
   co_return response;
 }
 

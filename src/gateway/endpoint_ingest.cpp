@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "common/hash.h"
 #include "common/large_buffer.h"
 #include "event/batch_parser.h"
 #include "gateway/cursor.h"
@@ -11,6 +12,7 @@ namespace {
 // A standard batch is parsed inline, which saves two thread hand-offs. A larger body would hold
 // the event loop for too long.
 constexpr size_t kMaxInlineParseSize = 512 * kKiB;
+constexpr size_t kMaxInlineHashSize = 4 * kMiB;
 constexpr size_t kMaxSampleSize = 64 * kKiB;
 // Charged before the first step, whose allocations are not yet known. It bounds the queued jobs.
 constexpr size_t kMinParseJobSize = 256 * kKiB;
@@ -117,6 +119,19 @@ Task<StatusOr<ParsedBatch>> ParseBody(EndpointCall& call, std::string body, Batc
       call, std::make_shared<ParseJob>(std::move(body), options, std::move(reservation)));
 }
 
+// Covers the body, so that another batch with the same key finds no receipt.
+Task<std::optional<uint64_t>> ComputeRequestDigest(WorkerPool& workers, ServerRequest& request) {
+  if (request.idempotency_key.empty()) co_return std::nullopt;
+  const uint64_t seed = ComputeChecksum(request.idempotency_key);
+  if (request.body.size() <= kMaxInlineHashSize) co_return ComputeChecksum(request.body, seed);
+  // The job may outlive a cancelled request.
+  const auto body = std::make_shared<std::string>(std::move(request.body));
+  const uint64_t digest = co_await RunOnWorker(
+      workers, Lane::kCompute, [body, seed] { return ComputeChecksum(*body, seed); });
+  request.body = std::move(*body);
+  co_return digest;
+}
+
 nlohmann::ordered_json DescribeRejections(const ParsedBatch& batch) {
   auto rejections = nlohmann::ordered_json::array();
   for (const RejectedEvent& event : batch.rejected) {
@@ -134,6 +149,7 @@ ServerResponse MakeIngestResponse(ClusterId cluster_id, const BatchOptions& opti
       {"inserted", result.inserted_count},
       {"duplicates", result.duplicate_count},
       {"token", FormatToken(cluster_id, result.token_index, result.token_history_id)}};
+  if (result.uncertain_count > 0) document["uncertain_duplicates"] = result.uncertain_count;
   if (options.should_report_invalid) document["rejected"] = DescribeRejections(batch);
   if (result.error.ok()) return MakeJsonResponse(document);
 
@@ -169,13 +185,12 @@ EndpointResult IngestEvents(EndpointCall& call) {
     options.changed_times = co_await offset_recorder.FetchChangedTimes(*options.time_zone);
   }
   CO_RETURN_IF_ERROR(CheckFirstEvents(call.router.GetWriteRouter(), call.request.body, options));
+  const std::optional<uint64_t> request_digest =
+      co_await ComputeRequestDigest(call.runtime.workers, call.request);
   const auto reservation = std::make_shared<Reservation>(std::move(call.request.body_reservation));
   StatusOr<ParsedBatch> batch =
       co_await ParseBody(call, std::move(call.request.body), options, reservation);
   if (!batch.ok()) co_return batch.status();
-  if (batch->is_marked_csv) {
-    CO_RETURN_IF_ERROR(call.router.GetTopology()->CheckFeature(kMarkedCsvFeature));
-  }
   CO_RETURN_IF_ERROR(ReserveBatchMemory(*reservation, batch->GetMemorySize()));
   if (options.time_zone && !batch->local_times.IsEmpty()) {
     CO_RETURN_IF_ERROR(co_await call.router.GetZoneVerifier().CheckLocalTimes(*options.time_zone,
@@ -185,7 +200,7 @@ EndpointResult IngestEvents(EndpointCall& call) {
   }
   WriteResult result;
   if (batch->row_count > 0) {
-    result = co_await call.router.WriteRows(std::move(batch->rows), {}, call.request.request_id);
+    result = co_await call.router.WriteRows(std::move(batch->rows), {}, request_digest);
   }
   if (result.was_refused) co_return result.error;
   CountEvents(*batch, result, call.metrics);

@@ -39,8 +39,8 @@ struct ServerRequest {
   std::string target;
   std::string content_type;
   std::string content_encoding;
-  std::string token;       // The Waybill-Token header.
-  std::string request_id;  // The Waybill-Request-Id header.
+  std::string token;  // The Waybill-Token header.
+  std::string idempotency_key;
   std::string authorization;
   std::string host;
   std::string origin;
@@ -49,6 +49,7 @@ struct ServerRequest {
   bool expects_continue = false;   // The client waits for "100 Continue" to send the body.
   bool is_from_command = false;    // Its User-Agent is kCommandUserAgent.
   bool accepts_progress = false;   // It has the header kProgressHeaderName.
+  bool accepts_chunks = true;      // False for HTTP/1.0.
   bool lacks_body_length = false;  // It has neither Content-Length nor Transfer-Encoding.
   std::string body;
   Reservation body_reservation;

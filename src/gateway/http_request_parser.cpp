@@ -27,8 +27,8 @@ HttpRequestParser::HttpRequestParser(const HttpServerOptions& options, const Bud
     : options_(options), body_budget_(body_budget), request_(request), check_header_(check_header) {
   for (std::string* const text :
        {&request.method, &request.target, &request.content_type, &request.content_encoding,
-        &request.token, &request.request_id, &request.authorization, &request.host, &request.origin,
-        &request.fetch_site, &request.fetch_destination, &request.body}) {
+        &request.token, &request.idempotency_key, &request.authorization, &request.host,
+        &request.origin, &request.fetch_site, &request.fetch_destination, &request.body}) {
     text->capacity() > kMaxRetainedCapacity ? FreeBuffer(*text) : text->clear();
   }
   request.expects_continue = false;
@@ -69,7 +69,7 @@ void HttpRequestParser::on_request_impl(http::verb, StringView method, StringVie
                                         int version, ErrorCode&) {
   request_.method.assign(method);
   request_.target.assign(target);
-  is_http_11_ = version == 11;
+  request_.accepts_chunks = is_http_11_ = version == 11;
 }
 
 void HttpRequestParser::on_field_impl(http::field field, StringView name, StringView value,
@@ -95,8 +95,8 @@ void HttpRequestParser::on_field_impl(http::field field, StringView name, String
     request_.is_from_command = iequals(value, kCommandUserAgent);
   } else if (iequals(name, "Waybill-Token")) {
     AppendHeaderValue(value, request_.token);
-  } else if (iequals(name, "Waybill-Request-Id")) {
-    AppendHeaderValue(value, request_.request_id);
+  } else if (iequals(name, "Idempotency-Key")) {
+    AppendHeaderValue(value, request_.idempotency_key);
   } else if (iequals(name, kProgressHeaderName)) {
     request_.accepts_progress = true;
   } else if (iequals(name, "Sec-Fetch-Site")) {

@@ -57,7 +57,6 @@ Status LoadReadOptions(const EndpointCall& call, proto::ReadOptions& options) {
 }
 
 std::string MakeCursorSuffix(const EndpointCall& call, LogIndex manifest_version) {
-  if (!call.router.GetTopology()->HasFeature(kCursorTokenFeature)) return "";
   return FormatCursorToken(call.cluster_id, manifest_version);
 }
 

@@ -74,8 +74,8 @@ void Router::SetStoredTopology(const proto::Topology& topology) {
 }
 
 Task<WriteResult> Router::WriteRows(std::string rows, std::vector<uint64_t> order_versions,
-                                    std::string request_id) {
-  return writer_.WriteRows(std::move(rows), std::move(order_versions), std::move(request_id));
+                                    std::optional<uint64_t> request_digest) {
+  return writer_.WriteRows(std::move(rows), std::move(order_versions), request_digest);
 }
 
 Task<StatusOr<proto::TimelineResponse>> Router::ReadTimeline(proto::TimelineRequest request) {

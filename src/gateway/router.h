@@ -33,7 +33,7 @@ class Router {
 
   // rows is a concatenation of well-formed rows, for any shards.
   Task<WriteResult> WriteRows(std::string rows, std::vector<uint64_t> order_versions = {},
-                              std::string request_id = {});
+                              std::optional<uint64_t> request_digest = {});
   const WriteRouter& GetWriteRouter() const { return writer_; }
 
   Task<StatusOr<proto::TimelineResponse>> ReadTimeline(proto::TimelineRequest request);

@@ -1,14 +1,13 @@
 #include "gateway/router_writes.h"
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 #include <utility>
 
 #include "common/hash.h"
 #include "common/late_events.h"
 #include "event/expiry.h"
-#include "manifest/holder_digest.h"
-#include "manifest/quorum.h"
 #include "runtime/task_group.h"
 
 namespace waybill {
@@ -16,8 +15,9 @@ namespace {
 
 // A replica answers or refuses a write within about two seconds, or 3.5 if its part is in flight.
 constexpr Duration kCallTimeout = 5s;
-// A write that a replica fails sooner was refused, and did not time out in its commit.
-constexpr Duration kMinCommitTimeout = 1500ms;
+// How far a call with a request_digest looks back for an earlier one: the promised minute, and the
+// attempts of that call.
+constexpr Duration kIdempotencyWindow = 75s;
 // No new round of attempts starts this long after the shard last saved a piece of the batch.
 constexpr Duration kRetryWindow = 800ms;
 // After a misrouted error the other replicas would mostly give the same one, so the new topology is
@@ -43,9 +43,6 @@ bool IsFullDiskRefusal(const Status& status) {
   return absl::IsResourceExhausted(status) &&
          GetMessage(status).starts_with("too few replicas of shard");
 }
-
-// An older replica gives both refusals also after a forward or a commit of unknown outcome.
-constexpr Feature kQueueRefusalFeature{"a 429 for the full queue or disks of a writer", 3};
 
 // The unchanged errors of Writer::CheckCapacity and of a full backfill queue, which also precede
 // the storing of any row.
@@ -78,6 +75,7 @@ void AddResult(const WriteResult& source, WriteResult& result) {
   result.inserted_count += source.inserted_count;
   result.repeated_count += source.repeated_count;
   result.duplicate_count += source.duplicate_count;
+  result.uncertain_count += source.uncertain_count;
   result.has_client_writes |= source.has_client_writes;
   AddToken(source.token_index, source.token_history_id, result);
   AddError(source.error, result);
@@ -85,18 +83,10 @@ void AddResult(const WriteResult& source, WriteResult& result) {
                                 source.unsaved_indexes.end());
 }
 
-// Every node computes the same id, and so finds the receipt of another node's attempt. It covers
-// the rows, so that another batch with the same request_id finds none.
-uint64_t ComputeWriteId(std::string_view request_id, const PartitionedBatch& batch,
-                        const PartitionedBatch::Piece& piece, HashRange hash_range) {
-  std::vector<uint32_t> indexes;
-  batch.AppendRowIndexes(piece, hash_range, indexes);
-  // The seed distinguishes pieces with equal rows.
-  uint64_t write_id = ComputeChecksum(request_id, /*seed=*/indexes.front());
-  for (const uint32_t index : indexes) {
-    write_id = ComputeChecksum(batch.GetRows()[index].GetBytes(), write_id);
-  }
-  return write_id;
+// Every node with the same shards computes the same id, and so finds another node's receipt.
+uint64_t ComputeWriteId(uint64_t request_digest, HashRange hash_range, uint64_t piece_index) {
+  return ComputeChecksum(
+      GetValueBytes(std::array{request_digest, hash_range.first, hash_range.last, piece_index}));
 }
 
 Task<std::unique_ptr<PartitionedBatch>> PartitionRows(WorkerPool& workers, std::string rows,
@@ -115,10 +105,9 @@ Task<std::unique_ptr<PartitionedBatch>> PartitionRows(WorkerPool& workers, std::
 }  // namespace
 
 struct WriteRouter::ShardWrite {
-  void RecordCallEnd(const Status& status, const Topology& topology, TimePoint now) {
+  void RecordCallEnd(const Status& status, TimePoint now) {
     --call_count;
-    may_have_saved_rows |= !topology.HasFeature(kQueueRefusalFeature) ||
-                           !(IsFullDiskRefusal(status) || IsFullQueueRefusal(status));
+    may_have_saved_rows |= !(IsFullDiskRefusal(status) || IsFullQueueRefusal(status));
     if (status.ok()) {
       ++saved_piece_count;
       last_progress_time = now;
@@ -140,7 +129,9 @@ struct WriteRouter::ShardWrite {
   }
 
   HashRange hash_range;
-  std::string_view request_id;
+  std::optional<uint64_t> request_digest;
+  TimePoint start_time;  // Precedes the first attempt.
+  const PartitionedBatch::Piece* first_piece = nullptr;
   std::span<const PartitionedBatch::Piece> unsent_pieces;
   TimePoint last_progress_time;
   bool is_live = false;
@@ -182,7 +173,7 @@ int64_t WriteRouter::GetClusterTimeUs() const {
 }
 
 Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t> order_versions,
-                                         std::string request_id) {
+                                         std::optional<uint64_t> request_digest) {
   if (rows.empty()) co_return WriteResult();
   const SharedTopology topology = topology_.GetTopology();
   for (const Status& status : {CheckTopology(topology), topology_.GetIsolationError()}) {
@@ -191,7 +182,6 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t>
 
   last_write_time_ = runtime_.clock.GetTime();
   BatchWrite batch(runtime_.clock);
-  if (!topology->HasFeature(kCommitOrderFeature)) order_versions.clear();
   batch.rows = co_await PartitionRows(runtime_.workers, std::move(rows), std::move(order_versions),
                                       topology);
   if (const Status status = AdmitBatch(*topology, batch); !status.ok()) {
@@ -202,7 +192,7 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t>
   if (batch.rows->GetRowCount() < kMaxLingeringRowCount) co_await LingerIfBusy();
   size_t bytes_since_yield = 0;
   for (ShardWrite& shard : batch.shards) {
-    shard.request_id = request_id;
+    shard.request_digest = request_digest;
     shard.last_progress_time = runtime_.clock.GetTime();
     for (size_t count = 0; count < kMaxPiecesInFlight && !shard.unsent_pieces.empty(); ++count) {
       bytes_since_yield += shard.unsent_pieces.front().byte_count;
@@ -289,8 +279,9 @@ Status WriteRouter::AdmitBatch(const Topology& topology, BatchWrite& batch) {
     }
     shard.hash_range = FromProto(shards[index].hash_range());
     shard.unsent_pieces = batch.rows->GetPieces(index);
+    shard.first_piece = shard.unsent_pieces.data();
     shard.is_live = !is_late;
-    shard.last_progress_time = now;
+    shard.start_time = shard.last_progress_time = now;
     shard.lease.emplace(GetRoute(shards[index].id()).GetWindow(is_late), byte_count, shards.size());
     congestion_end_time_ =
         std::max(congestion_end_time_, shard.lease->GetWindow().GetStallEndTime());
@@ -313,38 +304,35 @@ Task<> WriteRouter::SendPieces(BatchWrite& batch, ShardWrite& shard) {
 
 Task<> WriteRouter::WritePiece(const PartitionedBatch& batch, ShardWrite& shard, PieceRows rows,
                                WriteResult& result) {
-  const uint64_t write_id = shard.request_id.empty() ? runtime_.random()
-                                                     : ComputeWriteId(shard.request_id, batch,
-                                                                      rows.piece, rows.hash_range);
-  WriteAttempts attempts{.write_id = write_id | 1,
-                         .first_topology = topology_.GetTopology(),
-                         .start_time = runtime_.clock.GetTime()};
+  const uint64_t write_id =
+      shard.request_digest
+          ? ComputeWriteId(*shard.request_digest, rows.hash_range, &rows.piece - shard.first_piece)
+          : runtime_.random();
+  WriteAttempts attempts{.write_id = write_id | 1};
   const auto response = co_await SendRows(batch, rows, shard, attempts);
-  Status status = response.status();
   if (response.ok()) {
-    status = CheckCounts(*response, attempts, rows.hash_range.first);
-    if (status.ok()) {
-      result.inserted_count += response->inserted_count();
-      if (!shard.request_id.empty() && response->earlier_inserted_count() > 0 &&
-          !attempts.has_failure && !response->was_repeated()) {
-        result.repeated_count += response->inserted_count();
-      }
-      result.duplicate_count += response->duplicate_count();
-      result.has_client_writes |= response->has_client_writes();
-      AddToken(response->version(), response->history_id(), result);
+    result.inserted_count += response->inserted_count();
+    if (response->earlier_inserted_count() > 0 && !attempts.has_failure &&
+        !response->was_repeated()) {
+      result.repeated_count += response->inserted_count();
     }
-  } else if (IsMisrouted(status)) {
-    status = co_await WriteSplitPiece(batch, shard, rows, attempts, result);
+    result.duplicate_count += response->duplicate_count();
+    if (MayHaveLostReceipt(*response, shard, attempts)) {
+      result.uncertain_count += response->duplicate_count();
+    }
+    result.has_client_writes |= response->has_client_writes();
+    AddToken(response->version(), response->history_id(), result);
+  } else if (IsMisrouted(response.status())) {
+    co_await WriteSplitPiece(batch, shard, rows, attempts, result);
+  } else {
+    shard.has_failed = true;
+    AddError(response.status(), result);
+    batch.AppendRowIndexes(rows.piece, rows.hash_range, result.unsaved_indexes);
   }
-  if (status.ok()) co_return;
-  shard.has_failed = true;
-  AddError(status, result);
-  batch.AppendRowIndexes(rows.piece, rows.hash_range, result.unsaved_indexes);
 }
 
-Task<Status> WriteRouter::WriteSplitPiece(const PartitionedBatch& batch, ShardWrite& shard,
-                                          PieceRows rows, WriteAttempts& attempts,
-                                          WriteResult& result) {
+Task<> WriteRouter::WriteSplitPiece(const PartitionedBatch& batch, ShardWrite& shard,
+                                    PieceRows rows, WriteAttempts& attempts, WriteResult& result) {
   WriteResult split_result;
   TaskGroup writes;
   for (const HashRange range : PartitionHashRange(*topology_.GetTopology(), rows.hash_range)) {
@@ -356,56 +344,39 @@ Task<Status> WriteRouter::WriteSplitPiece(const PartitionedBatch& batch, ShardWr
   if (attempts.has_failure && split_result.inserted_count == 0 &&
       split_result.duplicate_count > 0) {
     // Its receipt does not say how many of the inserted rows are in each successor.
-    const StatusOr<uint64_t> inserted_count =
-        split_result.error.ok() ? co_await FetchInsertedCount(batch, rows, shard, attempts)
-                                : StatusOr<uint64_t>(split_result.error);
-    if (!inserted_count.ok() && attempts.has_unknown_outcome) co_return inserted_count.status();
-    split_result.inserted_count =
-        std::min(inserted_count.value_or(0), split_result.duplicate_count);
-    split_result.duplicate_count -= split_result.inserted_count;
+    if (split_result.error.ok()) {
+      const uint64_t inserted_count = co_await FetchInsertedCount(batch, rows, shard, attempts);
+      split_result.inserted_count = std::min(inserted_count, split_result.duplicate_count);
+      split_result.duplicate_count -= split_result.inserted_count;
+    }
+    split_result.uncertain_count =
+        split_result.inserted_count == 0 ? split_result.duplicate_count : 0;
   }
   AddResult(split_result, result);
-  co_return OkStatus();
 }
 
 // Repeats the rows of one hash, which no further split can divide.
-Task<StatusOr<uint64_t>> WriteRouter::FetchInsertedCount(const PartitionedBatch& batch,
-                                                         PieceRows rows, ShardWrite& shard,
-                                                         WriteAttempts& attempts) {
+Task<uint64_t> WriteRouter::FetchInsertedCount(const PartitionedBatch& batch, PieceRows rows,
+                                               ShardWrite& shard, WriteAttempts& attempts) {
   std::vector<uint32_t> indexes;
   batch.AppendRowIndexes(rows.piece, rows.hash_range, indexes);
   const uint64_t hash = batch.GetRows()[indexes.front()].GetHash();
-  CO_ASSIGN_OR_RETURN(const proto::WriteResponse response,
-                      co_await SendRows(batch, {rows.piece, {hash, hash}}, shard, attempts));
-  CO_RETURN_IF_ERROR(CheckCounts(response, attempts, hash));
-  co_return response.earlier_inserted_count();
+  const auto response = co_await SendRows(batch, {rows.piece, {hash, hash}}, shard, attempts);
+  co_return response.ok() ? response->earlier_inserted_count() : 0;
 }
 
-Status WriteRouter::CheckCounts(const proto::WriteResponse& response, const WriteAttempts& attempts,
-                                uint64_t hash) const {
-  // An attempt that commits leaves no row for a later one. A restore would only repeat the rows.
-  if (!(attempts.has_unknown_outcome || response.was_repeated()) || response.inserted_count() > 0 ||
-      request_.is_restore() || request_.is_background()) {
-    return OkStatus();
+bool WriteRouter::MayHaveLostReceipt(const proto::WriteResponse& response, const ShardWrite& shard,
+                                     const WriteAttempts& attempts) const {
+  if (response.earlier_inserted_count() > 0) return false;
+  Duration attempt_age = runtime_.clock.GetTime() - shard.start_time;
+  if (shard.request_digest) {
+    // That call may have divided the batch among other shards, so inserted rows prove nothing.
+    attempt_age += kIdempotencyWindow;
+  } else if (response.inserted_count() > 0 || !(attempts.has_failure || response.was_repeated())) {
+    return false;
   }
-  const Topology& topology = *attempts.first_topology;
-  const proto::Shard& shard = GetShardForHash(topology, hash);
-  const uint64_t first_digest = ComputeHolderDigest(topology, shard);
-  // Beside an older release, a refusal would fail resends at each step of a rolling upgrade.
-  if (first_digest == 0 || response.holder_digest() == 0) return OkStatus();
-  // With an extra replica, the quorum that confirms duplicates may include no holder of a receipt.
-  const size_t active_count = std::ranges::count(shard.replicas(), proto::REPLICA_STATE_ACTIVE,
-                                                 &proto::ReplicaAssignment::state);
-  if (active_count <= kReplicasPerShard &&
-      runtime_.clock.GetTime() - attempts.start_time < kReceiptLifetime &&
-      response.holder_digest() == first_digest) {
-    return OkStatus();
-  }
-  return MakeError(
-      StatusCode::kUnavailable,
-      "shard {}: a write was repeated, and the replicas cannot tell whether its events "
-      "were new",
-      shard.id());
+  // The rate of each clock may be off by 1%.
+  return response.receipt_history_us() <= uint64_t((attempt_age + attempt_age / 40) / 1us);
 }
 
 Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatch& batch,
@@ -428,7 +399,7 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatc
       const uint64_t saved_piece_count = shard.saved_piece_count;
       ++shard.call_count;
       auto response = co_await rpc_.Call(kWriteMethod, recipient, request_, kCallTimeout);
-      shard.RecordCallEnd(response.status(), *topology, clock.GetTime());
+      shard.RecordCallEnd(response.status(), clock.GetTime());
       WriteWindow& window = shard.lease->GetWindow();
       if (response.ok()) {
         // A slow writer's last responses may arrive after its successor's first one.
@@ -446,8 +417,6 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatc
       }
       last_error = response.status();
       attempts.has_failure = true;
-      attempts.has_unknown_outcome |=
-          !rpc_.IsReachable(recipient.address) || clock.GetTime() - send_time >= kMinCommitTimeout;
       if (IsRequestError(last_error)) co_return last_error;
       if (IsOutdatedCutoffError(last_error)) {
         topology_.RequestRefresh(*topology);

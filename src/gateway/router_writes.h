@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,8 +24,10 @@ struct WriteResult {
   bool was_refused = false;
   bool has_client_writes = false;  // As in proto::WriteResponse, for any shard.
   uint64_t token_history_id = 0;   // Of the record at token_index, or 0.
-  // The part of inserted_count that an earlier call with the same request_id has inserted.
+  // The part of inserted_count that an earlier call with the same request_digest has inserted.
   uint64_t repeated_count = 0;
+  // The part of duplicate_count that an attempt of this write may have inserted.
+  uint64_t uncertain_count = 0;
 };
 
 // Sends each shard's rows to the replica that last committed for it. Shards are independent: one
@@ -40,10 +43,10 @@ class WriteRouter {
   WriteRouter(Runtime& runtime, RpcClient& rpc, TopologyWatcher& topology,
               const ClusterClock* cluster_clock = nullptr);
 
-  // order_versions is as in proto::WriteRequest. Calls with the same rows and the same nonempty
-  // request_id, on any node, count as attempts of one write.
+  // order_versions is as in proto::WriteRequest. Calls with the same rows and the same
+  // request_digest, on any node and within a minute, count as attempts of one write.
   Task<WriteResult> WriteRows(std::string rows, std::vector<uint64_t> order_versions = {},
-                              std::string request_id = {});
+                              std::optional<uint64_t> request_digest = {});
   // Whether WriteRows may refuse a batch now.
   bool HasCongestedShard() const { return runtime_.clock.GetTime() < congestion_end_time_; }
   // Fails with kResourceExhausted if WriteRows would probably refuse a batch of about byte_count
@@ -68,10 +71,7 @@ class WriteRouter {
   // The attempts to write the rows of one PieceRows.
   struct WriteAttempts {
     uint64_t write_id = 0;
-    SharedTopology first_topology;
-    TimePoint start_time;
     bool has_failure = false;
-    bool has_unknown_outcome = false;  // An attempt got no reply, or timed out.
   };
 
   struct ShardRoute {
@@ -96,19 +96,18 @@ class WriteRouter {
   // Adds the outcome of each of the rows to result.
   Task<> WritePiece(const PartitionedBatch& batch, ShardWrite& shard, PieceRows rows,
                     WriteResult& result);
-  // The same for rows that span the shards of a split, after attempts at their predecessor. If it
-  // fails, result is unchanged.
-  Task<Status> WriteSplitPiece(const PartitionedBatch& batch, ShardWrite& shard, PieceRows rows,
-                               WriteAttempts& attempts, WriteResult& result);
-  // How many of the rows, which are all stored, attempts have inserted.
-  Task<StatusOr<uint64_t>> FetchInsertedCount(const PartitionedBatch& batch, PieceRows rows,
-                                              ShardWrite& shard, WriteAttempts& attempts);
+  // The same for rows that span the shards of a split, after attempts at their predecessor.
+  Task<> WriteSplitPiece(const PartitionedBatch& batch, ShardWrite& shard, PieceRows rows,
+                         WriteAttempts& attempts, WriteResult& result);
+  // How many of the rows, which are all stored, attempts have inserted. 0 without a receipt.
+  Task<uint64_t> FetchInsertedCount(const PartitionedBatch& batch, PieceRows rows,
+                                    ShardWrite& shard, WriteAttempts& attempts);
   // Fails with a misrouted error only if the rows' range spans shards of the current topology.
   Task<StatusOr<proto::WriteResponse>> SendRows(const PartitionedBatch& batch, PieceRows rows,
                                                 ShardWrite& shard, WriteAttempts& attempts);
-  // Fails if the duplicates of response may be rows that an earlier attempt has inserted.
-  Status CheckCounts(const proto::WriteResponse& response, const WriteAttempts& attempts,
-                     uint64_t hash) const;
+  // Whether the duplicates of response may be rows that an earlier attempt has inserted.
+  bool MayHaveLostReceipt(const proto::WriteResponse& response, const ShardWrite& shard,
+                          const WriteAttempts& attempts) const;
 
   // The last known writer and the other active replicas, then the leaving ones.
   RecipientList OrderReplicas(const Topology& topology, const proto::Shard& shard) const;

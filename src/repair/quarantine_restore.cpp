@@ -96,7 +96,7 @@ Task<Status> RestorePart(Runtime& runtime, const QuarantineEntry& entry,
 Task<Status> WriteRowsWithRetries(Clock& clock, ReinsertedRows rows, const RestoreOptions& options,
                                   const RowWriter& write_rows, RestoreCounts& counts) {
   const TimePoint deadline = clock.GetTime() + options.retry_timeout;
-  while (true) {
+  for (bool may_be_stored = false;;) {
     counts.expired_count += rows.KeepRows([cutoff_us = options.get_cutoff()](size_t, RowView row) {
       return row.GetTime() >= cutoff_us;
     });
@@ -104,6 +104,8 @@ Task<Status> WriteRowsWithRetries(Clock& clock, ReinsertedRows rows, const Resto
     const WriteResult result = co_await write_rows(rows);
     counts.inserted_count += result.inserted_count;
     counts.duplicate_count += result.duplicate_count;
+    counts.uncertain_count += may_be_stored ? result.duplicate_count : result.uncertain_count;
+    may_be_stored |= !result.was_refused;
     if (result.token_index > counts.token_index) {
       counts.token_index = result.token_index;
       counts.token_history_id = result.token_history_id;

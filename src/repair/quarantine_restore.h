@@ -25,6 +25,7 @@ struct RestoreCounts {
   Status io_error;                        // Unless it is OK, another attempt may read more rows.
   bool is_unreadable_count_exact = true;  // Without a footer, it is a lower bound.
   uint64_t unconfirmed_count = 0;         // As in SalvageResponse.
+  uint64_t uncertain_count = 0;           // As in WriteResult.
 };
 
 struct RestoreOptions {

@@ -202,7 +202,11 @@ Task<Status> Replica::FillResponse(proto::ConfirmRowsRequest request,
                                    proto::HoldResponse& response) {
   const uint64_t write_id = request.write_id();
   const Status status = co_await FillVote(writer_.WaitUntilRowsHeld(std::move(request)), response);
-  response.set_inserted_count(writer_.GetCommitter().GetReceipts().FindInsertedCount(write_id));
+  const WriteReceipts::Lookup receipt = GetReceipts().FindReceipt(write_id);
+  response.set_inserted_count(receipt.inserted_count);
+  if (context_.topology->HasFeature(kReceiptHistoryFeature)) {
+    response.set_receipt_history_us(receipt.history / 1us);
+  }
   co_return status;
 }
 

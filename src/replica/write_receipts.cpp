@@ -1,66 +1,102 @@
 #include "replica/write_receipts.h"
 
 #include <algorithm>
-#include <iterator>
 #include <utility>
 
-#include "manifest/holder_digest.h"
-
 namespace waybill {
+namespace {
+
+// Bounds the parts that never commit. One that commits later only interrupts the history.
+constexpr Duration kPendingPartLifetime = 15s;
+
+}  // namespace
+
+void WriteReceipts::Lookup::Merge(const Lookup& other) {
+  inserted_count = std::max(inserted_count, other.inserted_count);
+  history = std::max(history, other.history);
+}
+
+WriteReceipts::WriteReceipts(Clock& clock, ShardState& state) : clock_(clock), state_(state) {
+  tasks_.Spawn(WatchManifest());
+}
 
 void WriteReceipts::AddPart(PartId id, std::vector<Receipt> receipts) {
-  if (receipts.empty() || std::ranges::count(pending_parts_, id, &PartReceipts::id) > 0) return;
-  pending_parts_.push_back({id, clock_.GetTime() + kReceiptLifetime, std::move(receipts)});
-  UpdateParts();
-  if (!std::exchange(is_watching_, true)) tasks_.Spawn(WatchManifest());
+  const TimePoint now = clock_.GetTime();
+  std::erase_if(pending_parts_,
+                [&](const PendingPart& part) { return part.id == id || part.expiry_time <= now; });
+  pending_parts_.push_back({id, now + kPendingPartLifetime, std::move(receipts)});
+  if (state_.GetManifest().FindEntry(id) != nullptr) {
+    FollowManifest();
+    CommitPart(id);
+  }
 }
 
 void WriteReceipts::InheritParts(WriteReceipts& predecessor) {
-  predecessor.UpdateParts();
-  // Both shards of a merge have the receipts from before their split.
-  const auto merge_parts = [](const auto& inherited_parts, auto& parts) {
-    std::ranges::copy(inherited_parts, std::back_inserter(parts));
-    const auto get_key = [](const PartReceipts& part) {
-      return std::pair(part.expiry_time, part.id);
-    };
-    std::ranges::sort(parts, {}, get_key);
-    parts.erase(std::ranges::unique(parts, {}, get_key).begin(), parts.end());
-  };
-  merge_parts(predecessor.pending_parts_, pending_parts_);
-  merge_parts(predecessor.committed_parts_, committed_parts_);
-  if (!std::exchange(is_watching_, true)) tasks_.Spawn(WatchManifest());
-}
-
-uint64_t WriteReceipts::FindInsertedCount(uint64_t write_id) {
-  if (write_id == 0) return 0;
-  UpdateParts();
-  // The first attempt that commits leaves no row for another, so at most one part has a receipt.
-  for (const PartReceipts& part : committed_parts_) {
-    const auto receipt = std::ranges::find(part.receipts, write_id, &Receipt::write_id);
-    if (receipt != part.receipts.end()) return receipt->inserted_count;
+  predecessor.FollowManifest();
+  for (const PendingPart& part : predecessor.pending_parts_) AddPart(part.id, part.receipts);
+  for (const auto* counts : {&predecessor.current_counts_, &predecessor.previous_counts_}) {
+    previous_counts_.insert(counts->begin(), counts->end());
   }
-  return 0;
 }
 
-// A merge soon removes an insert part from the manifest.
+WriteReceipts::Lookup WriteReceipts::FindReceipt(uint64_t write_id) {
+  FollowManifest();
+  Lookup lookup{.history = Duration::max()};
+  if (history_start_time_) lookup.history = clock_.GetTime() - *history_start_time_;
+  for (const auto* counts : {&previous_counts_, &current_counts_}) {
+    if (const auto entry = counts->find(write_id); entry != counts->end()) {
+      lookup.inserted_count = entry->second;
+    }
+  }
+  return lookup;
+}
+
+// The state keeps only its last edits.
 Task<> WriteReceipts::WatchManifest() {
   while (true) {
+    FollowManifest();
     co_await state_.GetChangeSignal().Wait();
-    UpdateParts();
   }
 }
 
-void WriteReceipts::UpdateParts() {
+void WriteReceipts::FollowManifest() {
+  if (version_ == state_.GetVersion()) return;
+  proto::ManifestUpdate update;
+  state_.FillUpdate(std::exchange(version_, state_.GetVersion()), &update);
+  bool has_missed_insert = false;
+  for (const proto::ShardEdit& edit : update.edits()) {
+    for (const proto::ManifestEntry& entry : edit.added()) {
+      if (entry.level() == 0 && !CommitPart(FromProto(entry.id()))) has_missed_insert = true;
+    }
+  }
+  if (update.edits().empty()) {
+    // The manifest is from a journal, a snapshot or a predecessor.
+    const Manifest& manifest = state_.GetManifest();
+    has_missed_insert = !manifest.GetEntries().empty();
+    for (const PendingPart& part : std::vector(pending_parts_)) {
+      if (manifest.FindEntry(part.id) != nullptr) CommitPart(part.id);
+    }
+  }
+  if (has_missed_insert) history_start_time_ = clock_.GetTime();
+}
+
+bool WriteReceipts::CommitPart(PartId id) {
+  const auto part = std::ranges::find(pending_parts_, id, &PendingPart::id);
+  if (part == pending_parts_.end()) return false;
   const TimePoint now = clock_.GetTime();
-  for (auto part = pending_parts_.begin(); part != pending_parts_.end();) {
-    const bool is_committed = state_.GetManifest().FindEntry(part->id) != nullptr;
-    const bool is_expired = part->expiry_time <= now;
-    if (is_committed) committed_parts_.push_back(std::move(*part));
-    part = is_committed || is_expired ? pending_parts_.erase(part) : part + 1;
+  if (now - generation_start_time_ >= kGenerationDuration ||
+      current_counts_.size() >= kMaxGenerationSize) {
+    if (!previous_counts_.empty()) {
+      history_start_time_ = std::max(history_start_time_, std::optional(generation_start_time_));
+    }
+    previous_counts_ = std::exchange(current_counts_, {});
+    generation_start_time_ = now;
   }
-  while (!committed_parts_.empty() && committed_parts_.front().expiry_time <= now) {
-    committed_parts_.pop_front();
+  for (const auto& [write_id, inserted_count] : part->receipts) {
+    current_counts_[write_id] = inserted_count;
   }
+  pending_parts_.erase(part);
+  return true;
 }
 
 }  // namespace waybill

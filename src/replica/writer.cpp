@@ -144,6 +144,7 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
                : co_await RunOnWorker(context_.runtime.workers, Lane::kCompute, std::move(parse)));
 
   CO_RETURN_IF_ERROR(CheckCutoff(*batch));
+  const size_t distinct_row_count = batch->GetRows().size();
   LogIndex checked_version = 0;
   std::optional<TimePoint> deadline;
   StatusOr<uint64_t> inserted_count = MakeWouldBlockError();
@@ -157,15 +158,16 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
                                                            *deadline, request.write_id());
   }
   CO_RETURN_IF_ERROR(inserted_count.status());
-  uint64_t earlier_count = 0;
+  WriteReceipts::Lookup receipt;
   if (!batch->GetStoredHashRange().IsEmpty()) {
-    const uint64_t write_id = *inserted_count == 0 ? request.write_id() : 0;
-    CO_ASSIGN_OR_RETURN(earlier_count,
-                        co_await ConfirmDuplicates(*batch, checked_version, write_id));
-  } else if (*inserted_count == 0) {
-    // An earlier attempt of this request may have been in the same commit group.
-    earlier_count = committer_.GetReceipts().FindInsertedCount(request.write_id());
+    CO_ASSIGN_OR_RETURN(receipt,
+                        co_await ConfirmDuplicates(*batch, checked_version, request.write_id()));
   }
+  // Also without a stored row, since an earlier attempt may have been in the same commit group.
+  receipt.Merge(committer_.GetReceipts().FindReceipt(request.write_id()));
+  if (*inserted_count == distinct_row_count) receipt.history = Duration::max();
+  // An attempt that commits leaves no row for a later one, so this receipt would be its own.
+  const uint64_t earlier_count = *inserted_count == 0 ? receipt.inserted_count : 0;
   // The reply to a commit brings the cutoff. Without one, only a recent sync does.
   if (*inserted_count == 0 && state_.GetCurrentTime() < arrival_time - kMaxCutoffAge) {
     co_return MakeError(StatusCode::kUnavailable,
@@ -179,6 +181,9 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
       std::min<uint64_t>(*inserted_count + earlier_count, batch->GetInputRowCount()));
   response.set_duplicate_count(batch->GetInputRowCount() - response.inserted_count());
   response.set_earlier_inserted_count(earlier_count);
+  if (response.duplicate_count() > 0 && context_.topology->HasFeature(kReceiptHistoryFeature)) {
+    response.set_receipt_history_us(receipt.history / 1us);
+  }
   if (const proto::Shard* const shard = context_.topology->FindShard(state_.GetShardId());
       shard != nullptr && response.inserted_count() == 0) {
     response.set_holder_digest(ComputeHolderDigest(*context_.topology, *shard));
@@ -206,9 +211,9 @@ Status Writer::CheckCutoff(const RowBatch& batch) const {
 }
 
 // The part that holds a duplicate had two holders when it committed, but may have lost one since.
-// Both holders have the receipts of its requests, so any quorum has them too.
-Task<StatusOr<uint64_t>> Writer::ConfirmDuplicates(const RowBatch& batch, LogIndex version,
-                                                   uint64_t write_id) {
+Task<StatusOr<WriteReceipts::Lookup>> Writer::ConfirmDuplicates(const RowBatch& batch,
+                                                                LogIndex version,
+                                                                uint64_t write_id) {
   proto::ConfirmRowsRequest request;
   request.set_version(version);
   request.set_write_id(write_id);
@@ -221,20 +226,23 @@ Task<StatusOr<uint64_t>> Writer::ConfirmDuplicates(const RowBatch& batch, LogInd
     }
   }
   // A vote may outlive this call.
-  const auto inserted_count = std::make_shared<uint64_t>();
-  const auto record_count = [inserted_count](const proto::HoldResponse& response) {
-    *inserted_count = std::max(*inserted_count, response.inserted_count());
+  const auto receipt = std::make_shared<WriteReceipts::Lookup>();
+  const auto record_receipt = [receipt](const proto::HoldResponse& response) {
+    // Only a holder is known to have seen the commits up to version.
+    const uint64_t history_us = response.is_holder() ? response.receipt_history_us() : 0;
+    receipt->Merge(
+        {response.inserted_count(), std::min<uint64_t>(history_us, Duration::max() / 1us) * 1us});
   };
   HolderPoll poll(context_.runtime.clock, tasks_);
   poll.AddVote(peers_.MakeOwnVote(WaitUntilRowsHeld(request)));
   for (Peer* peer : peers_.GetPeers()) {
     if (!peers_.IsUsable(*peer)) continue;
     poll.AddVote(
-        peers_.RequestVote(kConfirmRowsMethod, *peer, request, kCommitTimeout, record_count));
+        peers_.RequestVote(kConfirmRowsMethod, *peer, request, kCommitTimeout, record_receipt));
   }
   if (co_await poll.WaitForQuorum(context_.GetTime() + kCommitTimeout,
                                   std::bind_front(&PeerGroup::NeedsAnotherRack, &peers_))) {
-    co_return std::max(*inserted_count, committer_.GetReceipts().FindInsertedCount(write_id));
+    co_return *receipt;
   }
   co_return MakeError(StatusCode::kUnavailable,
                       "fewer than two replicas of shard {} hold the events that were sent before",

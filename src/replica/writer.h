@@ -27,9 +27,9 @@ class Writer {
   Status CheckCapacity(size_t byte_count) const;
   Task<StatusOr<proto::WriteResponse>> WriteRows(proto::WriteRequest& request);
   Status CheckCutoff(const RowBatch& batch) const;
-  // Resolves to how many of them an earlier attempt with write_id has inserted.
-  Task<StatusOr<uint64_t>> ConfirmDuplicates(const RowBatch& batch, LogIndex version,
-                                             uint64_t write_id);
+  // Resolves to what the confirming peers know of an earlier attempt with write_id.
+  Task<StatusOr<WriteReceipts::Lookup>> ConfirmDuplicates(const RowBatch& batch, LogIndex version,
+                                                          uint64_t write_id);
 
   NodeContext& context_;
   ShardState& state_;

@@ -4,8 +4,6 @@ import re
 import time
 import urllib.parse
 
-import pytest
-
 from harness.api import Api
 from harness.commands import BINARY_PATH
 from harness.events import make_batch

@@ -14,10 +14,11 @@ import pytest
 from harness.api import Api, build_timeline_path
 from harness.commands import run_waybill, run_waybill_json
 from harness.credentials import CREDENTIALS_BY_URL
-from harness.events import assert_stored_once, decode_ndjson, encode_ndjson, make_batch
+from harness.events import assert_stored_once, decode_ndjson, encode_ndjson, make_batch, make_event
 from harness.manual import read_code_blocks
 from harness.mock_server import format_response, serve_responses
 from harness.proxies import start_nginx_with_lost_reply, start_proxy
+from harness.relay import relay_connections
 from harness.waiting import wait_until
 
 NODE_NAMES = ["node-0", "node-1", "node-2"]
@@ -101,11 +102,8 @@ def test_restarts_behind_the_recipe_fail_no_request(new_cluster, base_port, prog
         assert_restarts_fail_no_request(new_cluster, api)
 
 
-@pytest.mark.parametrize(("path", "expected_status"), [("/v1/query", 200), ("/v1/events?a=b", 502)])
-def test_haproxy_recipe_repeats_a_query_that_a_stopping_node_drops(
-    tmp_path, base_port, path, expected_status
-):
-    """A repeated write would count its own events as duplicates."""
+@pytest.mark.parametrize("path", ["/v1/query", "/v1/events?a=b"])
+def test_haproxy_recipe_repeats_a_request_that_a_stopping_node_drops(tmp_path, base_port, path):
     responses = [b"", format_response("{}")]
 
     def handle_request(target, _body):
@@ -123,7 +121,42 @@ def test_haproxy_recipe_repeats_a_query_that_a_stopping_node_drops(
             api = Api(f"http://127.0.0.1:{base_port}")
             wait_until(api.is_ready, "haproxy")
             response = api.send_request("POST", path, generate_late_body(), {"Content-Length": "2"})
-            assert response.status_code == expected_status
+            assert response.status_code == 200
+
+
+def test_write_that_haproxy_repeats_counts_as_inserted(new_cluster, tmp_path, base_port):
+    new_cluster.bring_up("--shards", 1)
+    dropped_replies = []
+
+    def drop_first_counts(_offset, data):
+        if dropped_replies or b'"inserted"' not in data:
+            return data
+        dropped_replies.append(data)
+        return None
+
+    with relay_connections(new_cluster.get_api().url, transform_reply=drop_first_counts) as url:
+        recipe = re.sub(r" ssl .*", "", read_code_blocks("load-balancers.md", "haproxy"))
+        recipe = recipe.replace("bind :443", f"bind 127.0.0.1:{base_port}")
+        recipe = re.sub(r"10\.0\.\d\.2:7400", urllib.parse.urlsplit(url).netloc, recipe)
+        # The relay drops a reply only on its first connection.
+        recipe = recipe.replace("default-server check", "http-request return if { path /readyz }")
+        with start_proxy("haproxy", tmp_path, recipe):
+            api, events = Api(f"http://127.0.0.1:{base_port}"), make_batch(5)
+            wait_until(api.is_ready, "haproxy")
+            new_cluster.get_api().save_events(make_batch(1))
+            assert api.post_events(events).parse_json()["inserted"] == 5
+            assert dropped_replies
+            assert api.post_events(events).parse_json()["duplicates"] == 5
+
+
+@pytest.mark.soak
+def test_write_that_nginx_repeats_after_16_seconds_counts_as_inserted(
+    new_cluster, tmp_path, base_port
+):
+    new_cluster.bring_up("--shards", 1)
+    urls = [new_cluster.get_api(name).url for name in ("node-0", "node-1")]
+    with start_nginx_with_lost_reply(tmp_path, base_port, *urls, delay_seconds=16) as api:
+        assert b'"duplicates":1' not in api.post_events([make_event("a")]).body
 
 
 def test_write_that_nginx_repeats_counts_as_inserted(new_cluster, tmp_path, base_port):
@@ -136,10 +169,10 @@ def test_write_that_nginx_repeats_counts_as_inserted(new_cluster, tmp_path, base
         assert api.post_events(events).parse_json()["duplicates"] == 50
 
 
-def test_request_id_of_another_batch_does_not_change_the_counts(api):
+def test_idempotency_key_of_another_batch_does_not_change_the_counts(api):
     batches = make_batch(20), make_batch(20)
     api.save_events(batches[1])
-    headers = {"Content-Type": "application/x-ndjson", "Waybill-Request-Id": "a"}
+    headers = {"Content-Type": "application/x-ndjson", "Idempotency-Key": "a"}
     for events, expected_count in zip(batches, (20, 0), strict=True):
         response = api.post_body(encode_ndjson(events).encode(), headers=headers)
         assert response.parse_json()["inserted"] == expected_count
@@ -185,7 +218,8 @@ def test_default_nginx_carries_ingest_and_export(
         assert_stored_once(decode_ndjson(result.stdout), events)
 
         with contextlib.closing(api.open_connection()) as connection:
-            connection.request("GET", "/v1/export", headers=api.build_headers())
+            headers = api.build_headers() | {"Waybill-Progress": "1"}
+            connection.request("GET", "/v1/export", headers=headers)
             response = connection.getresponse()
             assert response.status == 200
             new_cluster.send_signal(signal_number, "node-0")

@@ -1,8 +1,7 @@
-"""A cursor without a token, in its own cluster and in one that was restored from it."""
+"""A cursor, with and without its token, in a cluster that was restored from its own."""
 
 from harness.cluster import reserve_cluster
 from harness.events import make_event
-from harness.releases import get_release_binary
 
 
 def read_page(api, kind, order, **parameters):
@@ -12,7 +11,7 @@ def read_page(api, kind, order, **parameters):
 
 
 def test_restored_cluster_refuses_an_old_cursor(new_cluster, tmp_path):
-    new_cluster.bring_up("--shards", 1, "--binary", get_release_binary(2))
+    new_cluster.bring_up("--shards", 1)
     api = new_cluster.get_api()
     events = [make_event("A", status=f"step-{index}") for index in range(4)]
     for event in events:
@@ -28,9 +27,10 @@ def test_restored_cluster_refuses_an_old_cursor(new_cluster, tmp_path):
         target.run_command("restore", tmp_path / "backups", "--wait")
         api = target.get_api()
         for (kind, order), cursor in cursors.items():
-            error = read_page(api, kind, order, cursor=cursor).parse_error(400)
-            assert "start again without a cursor" in error["message"]
+            # Before cluster version 3, a cursor was only the position.
+            for text in (cursor, cursor.split("-")[0]):
+                error = read_page(api, kind, order, cursor=text).parse_error(400)
+                assert "start again without a cursor" in error["message"]
             page = read_page(api, kind, order, consistency="strong").parse_json()
-            position, _ = page["next_cursor"].split("-")
-            page = read_page(api, kind, order, cursor=position).parse_json()
+            page = read_page(api, kind, order, cursor=page["next_cursor"]).parse_json()
             assert page["events"] == (events[2:] if order == "asc" else events[1::-1])

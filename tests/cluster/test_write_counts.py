@@ -1,4 +1,4 @@
-"""The counts of a write whose gateway repeats it at another replica."""
+"""The counts of a write that its gateway or its client repeats."""
 
 import contextlib
 import json
@@ -7,11 +7,13 @@ import select
 import signal
 import time
 
-from harness.api import NDJSON_CONTENT_TYPE
-from harness.commands import run_waybill
+from harness.api import NDJSON_CONTENT_TYPE, retry_request
+from harness.commands import run_waybill, run_waybill_json
 from harness.events import encode_ndjson, make_batch, make_shipment_id
 from harness.network import start_isolated_cluster
+from harness.operations import list_shard_ids, run_operation
 from harness.recorded_load import record_load
+from harness.relay import relay_connections
 from harness.scenarios import list_replicas_writer_first
 from harness.waiting import wait_until
 
@@ -69,8 +71,9 @@ def test_new_events_are_not_duplicates_after_their_shard_has_moved(isolated_clus
 
     counts = wait_until(merge_during_write, "a pause after the commits of a write")
     assert list_nodes_with_replicas(cluster) != replica_names
-    assert counts["duplicates"] == 0, counts
-    assert counts["inserted"] + len(counts.get("unsaved", [])) == EVENT_COUNT, counts
+    assert counts["duplicates"] == counts.get("uncertain_duplicates", 0), counts
+    reported_count = counts["inserted"] + counts["duplicates"] + len(counts.get("unsaved", []))
+    assert reported_count == EVENT_COUNT, counts
 
 
 def test_repeated_write_is_no_duplicate_beside_a_fourth_replica(tmp_path):
@@ -88,4 +91,41 @@ def test_repeated_write_is_no_duplicate_beside_a_fourth_replica(tmp_path):
                 cluster.network.partition_one_way([writer_name], [*other_names, "node-4"]),
             ):
                 counts = json.loads(api.post_events(make_batch(10)).body)
-            assert counts.get("duplicates", 0) == 0, counts
+            assert counts.get("duplicates", 0) == counts.get("uncertain_duplicates", 0), counts
+
+
+def post_with_key(api, events, key):
+    """Return inserted, duplicates and uncertain_duplicates."""
+    headers = {"Content-Type": NDJSON_CONTENT_TYPE, "Idempotency-Key": key}
+    body = encode_ndjson(events).encode()
+    counts = retry_request(lambda: api.post_body(body, headers=headers)).parse_json()
+    return counts["inserted"], counts["duplicates"], counts.get("uncertain_duplicates")
+
+
+def test_idempotency_key_repeats_the_counts_or_declares_them_uncertain(new_cluster):
+    cluster, events = new_cluster, make_batch(50)
+    cluster.bring_up("--shards", 1)
+    writer_name, *other_names = list_replicas_writer_first(cluster, 0)
+    cluster.get_api(writer_name).save_events(events[:10])
+    for name in (writer_name, *other_names):
+        assert post_with_key(cluster.get_api(name), events, "first") == (40, 10, None)
+    assert post_with_key(cluster.get_api(), events, "second") == (0, 50, None)
+
+    cluster.kill_processes(*other_names, writer_name)
+    cluster.start_processes(*other_names, writer_name)
+    cluster.wait_until_healthy()
+    assert post_with_key(cluster.get_api(), events, "first") == (0, 50, 50)
+    later_events = make_batch(50)
+    assert post_with_key(cluster.get_api(), later_events, "third") == (50, 0, None)
+    run_operation(cluster, "shard", "split", *list_shard_ids(cluster))
+    assert post_with_key(cluster.get_api(), later_events, "third") in [(50, 0, None), (0, 50, 50)]
+    assert cluster.get_api().count_events() == 100
+
+
+def test_ingest_counts_the_events_of_a_lost_response_as_inserted(api):
+    events = make_batch(20)
+    api.save_events(events[:5])
+    with relay_connections(api.url, transform_reply=lambda _offset, _data: None) as url:
+        arguments = "ingest", "-", "--endpoint", url
+        summary = run_waybill_json(*arguments, input_text=encode_ndjson(events))
+    assert (summary["inserted"], summary["duplicates"]) == (15, 5)

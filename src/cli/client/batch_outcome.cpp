@@ -24,6 +24,12 @@ void BatchOutcome::AddAttempt(const StatusOr<HttpResponse>& response) {
 
 uint64_t BatchOutcome::GetInsertedCount() const { return std::min(inserted_count_, saved_count_); }
 
+uint64_t BatchOutcome::GetUncertainCount() const {
+  // A node of release 3 ignores the key, and any node forgets it after a minute.
+  return has_unconfirmed_attempt_ ? GetDuplicateCount()
+                                  : std::min(uncertain_count_, GetDuplicateCount());
+}
+
 Status BatchOutcome::AddCounts(const std::string& body, bool is_success) {
   const Json reply = Json::parse(body, nullptr, /*allow_exceptions=*/is_success);
   if (!is_success && !reply.contains("unsaved")) return OkStatus();
@@ -51,7 +57,8 @@ Status BatchOutcome::AddCounts(const std::string& body, bool is_success) {
       return !std::ranges::binary_search(*unsaved_indexes_, index);
     });
   }
-  inserted_count_ += inserted_count;
+  inserted_count_ = std::max(inserted_count_, inserted_count);
+  uncertain_count_ = reply.value("uncertain_duplicates", uint64_t{0});
   saved_count_ = valid_count - unsaved_indexes.size();
   unsaved_indexes_ = std::move(unsaved_indexes);
   if (is_success || saved_count_ > 0) token_ = std::max(token_, token);

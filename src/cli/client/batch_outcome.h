@@ -9,8 +9,8 @@
 
 namespace waybill {
 
-// What the attempts to send one batch have saved together. A 503 may confirm some of the events,
-// which the next attempt then finds as duplicates.
+// What the attempts to send one batch have saved together. They have one Idempotency-Key, so each
+// counts the events that an earlier one has inserted as inserted too, unless it cannot tell.
 class BatchOutcome {
  public:
   struct RejectedLine {
@@ -27,6 +27,8 @@ class BatchOutcome {
   const Status& GetError() const { return error_; }
   uint64_t GetInsertedCount() const;
   uint64_t GetDuplicateCount() const { return saved_count_ - GetInsertedCount(); }
+  // How many of the duplicates an attempt may have inserted.
+  uint64_t GetUncertainCount() const;
   // Whether an attempt may have inserted events that no response has counted.
   bool HasUnconfirmedAttempt() const { return has_unconfirmed_attempt_; }
   const std::string& GetToken() const { return token_; }
@@ -40,6 +42,7 @@ class BatchOutcome {
   Status error_;
   uint64_t inserted_count_ = 0;
   uint64_t saved_count_ = 0;
+  uint64_t uncertain_count_ = 0;  // Of the last response.
   // Those that no attempt has confirmed. Absent until a response has had counts.
   std::optional<std::vector<uint64_t>> unsaved_indexes_;
   bool has_unconfirmed_attempt_ = false;

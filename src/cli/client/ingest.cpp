@@ -223,10 +223,12 @@ class Ingester {
   // Removes the piece if it is confirmed, and otherwise halves it or reports its failure.
   Task<> SendFirstPiece(PendingBatch& batch) {
     InputBatch& piece = batch.pieces.front();
-    HttpRequest request{.method = "POST",
-                        .target = target_,
-                        .content_type = std::string(kBatchMediaTypes[size_t(piece.format)]),
-                        .body = piece.body};
+    HttpRequest request{
+        .method = "POST",
+        .target = target_,
+        .content_type = std::string(kBatchMediaTypes[size_t(piece.format)]),
+        .idempotency_key = fmt::format("{:016x}{:016x}", runtime_.random(), runtime_.random()),
+        .body = piece.body};
     request.on_attempt = std::bind_front(&BatchOutcome::AddAttempt,
                                          &batch.outcome.emplace(piece.positions.GetRecordCount()));
     if (files_[batch.file_index].IsStream() && !options_.has_stated_timeout) {

@@ -14,7 +14,7 @@ constexpr size_t kMaxListedRejections = 1000;
 void IngestReport::AddOutcome(const BatchSource& source, const BatchOutcome& outcome) {
   inserted_count_ += outcome.GetInsertedCount();
   duplicate_count_ += outcome.GetDuplicateCount();
-  if (outcome.HasUnconfirmedAttempt()) uncertain_duplicate_count_ += outcome.GetDuplicateCount();
+  uncertain_duplicate_count_ += outcome.GetUncertainCount();
   has_unconfirmed_attempt_ |= outcome.HasUnconfirmedAttempt();
   token_ = std::max(token_, outcome.GetToken());
   for (const BatchOutcome::RejectedLine& rejected : outcome.GetRejectedLines()) {

@@ -155,7 +155,8 @@ class HistoryChecker:
             )
             for event in set(write.list_acknowledged_events())
         )
-        if exchange.body.get("inserted", 0) < new_event_count:
+        uncertain_count = exchange.body.get("uncertain_duplicates", 0)
+        if exchange.body.get("inserted", 0) + uncertain_count < new_event_count:
             message = f"at least {new_event_count} events were new: {describe_exchange(exchange)}"
             self.report_violation("new_event_counted_as_duplicate", message)
 

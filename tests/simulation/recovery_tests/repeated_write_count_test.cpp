@@ -1,9 +1,12 @@
 // The counts of a write that is repeated after its first attempt has reached the writer.
+#include <algorithm>
 #include <optional>
+#include <random>
 #include <string>
 #include <vector>
 
 #include "manifest/proto_conversion.h"
+#include "replica/write_receipts.h"
 #include "simulation/recovery_tests/operation_fixture.h"
 
 namespace waybill {
@@ -50,6 +53,25 @@ class RepeatedWriteCountTest : public OperationFixture {
     ASSERT_EQ(counts.error, OkStatus());
     EXPECT_EQ(counts.inserted_count, 30);
     EXPECT_EQ(counts.duplicate_count, 10);
+    EXPECT_EQ(counts.uncertain_count, 0);
+  }
+
+  // Writes the row with that number, and repeats the call at the replicas until one succeeds.
+  proto::WriteResponse WriteRow(uint64_t number, uint64_t write_id) {
+    const std::string shipment_id = fmt::format("W{}", number);
+    const uint64_t hash = HashShipmentId(shipment_id);
+    proto::WriteRequest request;
+    ToProto(HashRange{hash, hash}, request.mutable_hash_range());
+    request.set_write_id(write_id);
+    AppendRow({.shipment_id = shipment_id, .time_us = kSimulatedEpochUs}, *request.mutable_rows());
+    for (int round = 0; round < 100; ++round) {
+      for (const Server* node : cluster_.GetNodes()) {
+        if (auto response = CallNode(kWriteMethod, *node, request); response.ok()) return *response;
+      }
+      RunFor(200ms);
+    }
+    ADD_FAILURE() << "no replica has saved row " << number;
+    return {};
   }
 };
 
@@ -73,6 +95,54 @@ TEST_P(RepeatedWriteCountTest, TwoAttemptsInOneCommitGroupBothReportTheRows) {
     calls.push_back(rpc_.Call(kWriteMethod, {address}, request, 10s));
   }
   for (auto& call : calls) EXPECT_EQ(world_.RunTask(std::move(call)).value().inserted_count(), 1);
+}
+
+TEST_P(RepeatedWriteCountTest, ReceiptLastsForAGenerationAndTheHistoryEndsWithIt) {
+  const auto start_generation = [this](uint64_t number) {
+    RunFor(WriteReceipts::kGenerationDuration + 5s);  // Also by a slow clock.
+    ASSERT_EQ(WriteRow(number, number).inserted_count(), 1);
+  };
+  ASSERT_EQ(WriteRow(1, 1).inserted_count(), 1);
+  start_generation(2);
+  EXPECT_EQ(WriteRow(1, 1).inserted_count(), 1);
+  const Duration receipt_age = world_.GetElapsedTime();
+  start_generation(3);
+  const proto::WriteResponse response = WriteRow(1, 1);
+  EXPECT_EQ(response.duplicate_count(), 1);
+  EXPECT_GE(response.receipt_history_us() * 1us, WriteReceipts::kGenerationDuration);
+  EXPECT_LT(response.receipt_history_us() * 1us,
+            receipt_age + WriteReceipts::kGenerationDuration / 2);
+}
+
+TEST_P(RepeatedWriteCountTest, RepetitionFindsItsReceiptOrAShorterHistory) {
+  std::mt19937_64 random(GetParam());
+  std::vector<Duration> write_times;
+  for (uint64_t number = 0; number < 12; ++number) {
+    write_times.push_back(world_.GetElapsedTime());
+    ASSERT_EQ(WriteRow(number, number + 1).inserted_count(), 1);
+    RefreshTopology();
+    std::vector<Server*> replicas = ListReplicas(0);
+    std::ranges::shuffle(replicas, random);
+    replicas.resize(1 + random() % replicas.size());
+    if (const uint64_t fault = random() % 4; fault == 0) {
+      ASSERT_EQ(world_.RunTask(topology_.shards_size() == 1 ? SplitShard(0) : MergeFirstShards()),
+                OkStatus());
+    } else if (fault == 1) {
+      replicas[0]->process.Pause();
+      WriteRow(100 + number, 100 + number);
+      replicas[0]->process.Resume();
+    } else {
+      for (Server* replica : replicas) StopServer(*replica);
+      for (Server* replica : replicas) StartServer(*replica);
+    }
+    RunFor(5s);
+    for (uint64_t earlier_number = 0; earlier_number <= number; ++earlier_number) {
+      const proto::WriteResponse response = WriteRow(earlier_number, earlier_number + 1);
+      if (response.inserted_count() == 1) continue;
+      const Duration age = world_.GetElapsedTime() - write_times[earlier_number];
+      EXPECT_LT(response.receipt_history_us() * 1us, age + age / 100);  // A clock may be 1% fast.
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RepeatedWriteCountTest, testing::Range<uint64_t>(1, 5));

@@ -128,7 +128,9 @@ TEST_F(GatewayTest, NamesTheCauseOfAnInvalidQuery) {
            {R"({"limit":10001})", "1 to 10000"},
            {R"({"timeout_ms":300001})", "1 to 300000"},
            {R"({"cursor":"x"})", "not a next_cursor"},
-           {Json{{"cursor", FormatScanCursor({}, true)}}.dump(), "order=asc"}}) {
+           {Json{{"cursor", "f" + FormatScanCursor({}, true) + FormatCursorToken(kClusterId, 1)}}
+                .dump(),
+            "order=asc"}}) {
     EXPECT_THAT(GetErrorMessage(SendPost("/v1/query", body), 400), HasSubstr(expected)) << body;
   }
 }

@@ -428,17 +428,17 @@ TEST_F(HttpServerTest, CancelsRequestsOnDestruction) {
   EXPECT_EQ(answered_count_, 0);
 }
 
-TEST(HttpRequestParserTest, KeepsNoRequestIdOfThePreviousRequest) {
+TEST(HttpRequestParserTest, KeepsNoIdempotencyKeyOfThePreviousRequest) {
   const Budget budget(kMiB);
   ServerRequest request;
-  const auto parse_request_id = [&](std::string_view header_lines) {
+  const auto parse_key = [&](std::string_view header_lines) {
     HttpRequestParser parser(kOptions, budget, request);
     parser.ParseBytes(fmt::format("GET /a HTTP/1.1\r\n{}\r\n", header_lines));
-    return request.request_id;
+    return request.idempotency_key;
   };
-  EXPECT_EQ(parse_request_id("Waybill-Request-Id: a\r\n"), "a");
-  EXPECT_EQ(parse_request_id("Waybill-Request-Id: b\r\n"), "b");
-  EXPECT_EQ(parse_request_id(""), "");
+  EXPECT_EQ(parse_key("Idempotency-Key: a\r\n"), "a");
+  EXPECT_EQ(parse_key("Idempotency-Key: b\r\n"), "b");
+  EXPECT_EQ(parse_key(""), "");
 }
 
 TEST(HttpRequestParserTest, GivesTheSameRequestForAnyFragmentation) {

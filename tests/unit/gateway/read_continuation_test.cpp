@@ -32,7 +32,6 @@ class ReadContinuationTest : public GatewayTest {
 };
 
 TEST_F(ReadContinuationTest, CursorActsAsATokenOfItsCluster) {
-  SetClusterVersion(kCursorTokenFeature.first_version);
   store_.manifest_version = 42;
   const std::string cursor = ReadFirstCursor();
   ParseBody(SendGet("/v1/shipments/S0/events?consistency=stale&cursor=" + cursor));
@@ -50,13 +49,16 @@ TEST_F(ReadContinuationTest, CursorActsAsATokenOfItsCluster) {
   GetErrorMessage(SendGet("/v1/shipments/S0/events?cursor=" + cursor + "0"), 400);
 }
 
-TEST_F(ReadContinuationTest, CursorKeepsItsOldFormUntilFinalize) {
-  SetClusterVersion(kCursorTokenFeature.first_version - 1);
-  store_.manifest_version = 42;
+TEST_F(ReadContinuationTest, CursorWithoutATokenIsRefused) {
   const std::string cursor = ReadFirstCursor();
-  EXPECT_TRUE(ParseTimelineCursor(cursor, "S0", false).ok());
-  ParseBody(SendGet("/v1/shipments/S0/events?cursor=" + cursor));
-  ExpectNewestVersionRequired();
+  const std::string position = cursor.substr(0, cursor.find('-'));
+  EXPECT_THAT(GetErrorMessage(SendGet("/v1/shipments/S0/events?cursor=" + position), 400),
+              HasSubstr("start again without a cursor"));
+  for (const std::string prefix : {"", "f"}) {
+    const Json query = {{"cursor", prefix + FormatScanCursor({}, false)}};
+    EXPECT_THAT(GetErrorMessage(SendPost("/v1/query", query.dump()), 400),
+                HasSubstr("start again without a cursor"));
+  }
 }
 
 TEST_F(ReadContinuationTest, ExportPagesOfAShardNeverGoBack) {

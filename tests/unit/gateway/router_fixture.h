@@ -71,7 +71,7 @@ class FakeReplica {
   Duration delay{};
   Status error;
   bool has_backlog = true;
-  uint64_t holder_digest = 0;
+  Duration receipt_history = 1h;
   std::map<uint64_t, uint64_t> inserted_counts_by_write_id;
   size_t request_count = 0;
   size_t pending_count = 0;
@@ -117,7 +117,7 @@ class FakeReplica {
     response.set_inserted_count(std::min<uint64_t>(inserted_count, rows.size()));
     response.set_duplicate_count(rows.size() - response.inserted_count());
     response.set_version(100 - GetShardIndex(range_.first));
-    response.set_holder_digest(holder_digest);
+    response.set_receipt_history_us(receipt_history / 1us);
     response.set_writer_node_id(writer_node_id);
     if (!has_backlog) response.set_service_time_us(delay / 1us);
   }

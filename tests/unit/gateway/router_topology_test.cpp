@@ -6,7 +6,6 @@
 #include <set>
 
 #include "gateway/router.h"
-#include "manifest/holder_digest.h"
 #include "rpc/rpc_server.h"
 #include "simulation/world/world.h"
 #include "support/event_count.h"
@@ -43,6 +42,7 @@ class FakeNode {
 
   SharedTopology topology;
   Duration delay{};
+  Duration receipt_history{};
   HashRange failing_range = HashRange::MakeEmpty();
   size_t request_count = 0;
 
@@ -91,8 +91,7 @@ class FakeNode {
       }
     }
     response.set_writer_node_id(node_id_);
-    response.set_holder_digest(
-        ComputeHolderDigest(*topology, GetShardForHash(*topology, request.hash_range().first())));
+    response.set_receipt_history_us(receipt_history / 1us);
   }
 
   std::string FindRow(std::string_view shipment_id) const {
@@ -266,46 +265,38 @@ class UncertainCountTest : public RouterTopologyTest {
  protected:
   UncertainCountTest() { ExpectInserted(MakeRows(100)); }
 
-  void DelayFirstFailure() { nodes_[0].delay = 2s; }
-
-  void ExpectDuplicateCount(size_t expected_count) {
+  void ExpectUncertainCount(size_t expected_count) {
     const WriteResult result = world_.RunTask(router_.WriteRows(MakeRows(100)));
-    EXPECT_EQ(result.duplicate_count, expected_count);
-    EXPECT_EQ(result.unsaved_indexes.size(), 100 - expected_count);
-    EXPECT_EQ(IsRetryable(result.error), expected_count < 100);
+    EXPECT_EQ(result.duplicate_count, 100);
+    EXPECT_EQ(result.uncertain_count, expected_count);
   }
 };
 
-TEST_F(UncertainCountTest, SameHoldersConfirmDuplicates) {
+TEST_F(UncertainCountTest, SplitWithoutAReceiptLeavesTheDuplicatesUncertain) {
   nodes_[0].Crash();
   SplitShard();
-  ExpectDuplicateCount(100);
+  ExpectUncertainCount(100);
 }
 
-TEST_F(UncertainCountTest, MovedShardClaimsNoDuplicateOfARepeatedWrite) {
-  DelayFirstFailure();
+TEST_F(UncertainCountTest, MovedShardLeavesOnlyARepeatedWriteUncertain) {
   ReplaceShards({{.node_ids = {4, 5, 6}}});
-  ExpectDuplicateCount(0);
-  ExpectDuplicateCount(100);
+  ExpectUncertainCount(100);
+  ExpectUncertainCount(0);
 }
 
-TEST_F(UncertainCountTest, PromptRefusalByAMovedShardLeavesNoDoubt) {
+TEST_F(UncertainCountTest, MovedShardWithAReceiptHistoryConfirmsDuplicates) {
+  for (FakeNode& node : nodes_) node.receipt_history = 1s;
   ReplaceShards({{.node_ids = {4, 5, 6}}});
-  ExpectDuplicateCount(100);
+  ExpectUncertainCount(0);
 }
 
-TEST_F(UncertainCountTest, RestartedHolderClaimsNoDuplicateOfARepeatedWrite) {
-  nodes_[0].Crash();
-  message_.mutable_processes(1)->set_incarnation(7);
-  UpdateNodes();
-  ExpectDuplicateCount(0);
-}
-
-TEST_F(UncertainCountTest, FailedHalfOfASplitLeavesTheOtherUnconfirmed) {
+TEST_F(UncertainCountTest, FailedHalfOfASplitLeavesTheOtherUncertain) {
   nodes_[0].Crash();
   SplitShard();
   for (FakeNode& node : nodes_) node.failing_range = kUpperHalf;
-  ExpectDuplicateCount(0);
+  const WriteResult result = world_.RunTask(router_.WriteRows(MakeRows(100)));
+  EXPECT_GT(result.uncertain_count, 0);
+  EXPECT_EQ(result.uncertain_count + result.unsaved_indexes.size(), 100);
 }
 
 TEST_F(RouterTopologyTest, SuccessorWithoutRowsGetsNoWrite) {

@@ -1,4 +1,3 @@
-#include "manifest/holder_digest.h"
 #include "support/event_count.h"
 #include "unit/gateway/router_fixture.h"
 
@@ -18,10 +17,10 @@ TEST_F(RouterTest, WritesEachShardsRowsToItsFirstReplica) {
   EXPECT_EQ(WriteRows("").error, OkStatus());
 }
 
-TEST_F(RouterTest, RepetitionWithARequestIdReportsTheRowsOfTheFirstCall) {
-  EXPECT_EQ(world_.RunTask(router_.WriteRows(batch_, {}, "a")).repeated_count, 0);
-  EXPECT_EQ(world_.RunTask(router_.WriteRows(batch_, {}, "a")).repeated_count, 100);
-  EXPECT_EQ(world_.RunTask(router_.WriteRows(batch_, {}, "b")).duplicate_count, 100);
+TEST_F(RouterTest, RepetitionWithARequestDigestReportsTheRowsOfTheFirstCall) {
+  EXPECT_EQ(world_.RunTask(router_.WriteRows(batch_, {}, 1)).repeated_count, 0);
+  EXPECT_EQ(world_.RunTask(router_.WriteRows(batch_, {}, 1)).repeated_count, 100);
+  EXPECT_EQ(world_.RunTask(router_.WriteRows(batch_, {}, 2)).duplicate_count, 100);
 }
 
 TEST_F(RouterTest, WritesFollowTheReplicaThatCommitted) {
@@ -52,26 +51,32 @@ TEST_F(RouterTest, WriteFailsOverFromAPausedWriter) {
   EXPECT_LT(elapsed_, 10ms);
 }
 
-class RouterReplicaCountTest : public RouterTest, public testing::WithParamInterface<int> {};
-
-TEST_P(RouterReplicaCountTest, RepeatedWriteWithoutAReceiptIsUnsavedBesideAnExtraReplica) {
-  proto::Shard& shard = *message_.mutable_shards(0);
-  for (int id = 4; id <= GetParam(); ++id) shard.add_replicas()->set_node_id(id);
-  for (proto::Process& node : *message_.mutable_processes()) node.set_max_cluster_version(3);
-  PublishTopology();
-  for (FakeReplica& replica : replicas_)
-    replica.holder_digest = ComputeHolderDigest(*topology_, shard);
+TEST_F(RouterTest, RepeatedWriteIsUncertainUnlessTheReceiptHistoryCoversItsFirstAttempt) {
   ExpectSaved(batch_);
-  EXPECT_EQ(WriteRows(batch_).duplicate_count, 100);
+  for (FakeReplica& replica : replicas_) replica.receipt_history = 50ms;
+  EXPECT_EQ(WriteRows(batch_).uncertain_count, 0);
 
   replicas_[0].process.Pause();
   const WriteResult result = WriteRows(batch_);
-  const size_t unsaved_count = GetParam() == 3 ? 0 : ListRowIndexes(batch_, 0).size();
-  EXPECT_EQ(result.unsaved_indexes.size(), unsaved_count);
-  EXPECT_EQ(result.duplicate_count, 100 - unsaved_count);
+  EXPECT_EQ(result.duplicate_count, 100);
+  EXPECT_EQ(result.uncertain_count, ListRowIndexes(batch_, 0).size());
+
+  replicas_[1].error = absl::UnavailableError("no quorum");
+  replicas_[2].receipt_history = 10s;
+  EXPECT_EQ(WriteRows(batch_).uncertain_count, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(ReplicaCounts, RouterReplicaCountTest, testing::Values(3, 4, 5));
+TEST_F(RouterTest, RequestDigestNeedsAReceiptOrAReceiptHistoryOfOverAMinute) {
+  const auto write_rows = [this](uint64_t request_digest) {
+    return world_.RunTask(router_.WriteRows(batch_, {}, request_digest));
+  };
+  replicas_[0].receipt_history = 1min;
+  EXPECT_EQ(write_rows(1).inserted_count, 100);
+  EXPECT_EQ(write_rows(1).uncertain_count, 0);
+  EXPECT_EQ(write_rows(2).uncertain_count, ListRowIndexes(batch_, 0).size());
+  replicas_[0].receipt_history = 90s;
+  EXPECT_EQ(write_rows(2).uncertain_count, 0);
+}
 
 TEST_F(RouterTest, SlowWriterIsNotAbandoned) {
   replicas_[0].delay = 2s;

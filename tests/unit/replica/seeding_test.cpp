@@ -529,9 +529,9 @@ TEST_F(SeedingTest, SplitAndMergeKeepOneCopyOfEachReceipt) {
     half.InheritParts(original);
     merged.InheritParts(half);
   }
-  EXPECT_EQ(merged.GetPartCount(), 2);
-  EXPECT_EQ(merged.FindInsertedCount(1), 5);
-  EXPECT_EQ(merged.FindInsertedCount(2), 0) << "its part has not committed";
+  EXPECT_EQ(merged.GetReceiptCount(), 1);
+  EXPECT_EQ(merged.FindReceipt(1).inserted_count, 5);
+  EXPECT_EQ(merged.FindReceipt(2).inserted_count, 0) << "its part has not committed";
 }
 
 TEST_F(SeedingTest, SyncAtTheTimestampOfAStrongReadDoesNotConfirmIt) {
