@@ -52,6 +52,11 @@ waybill_add_mutation(no_drift_margin replica replica.cpp
   "kMaxStaleness = 990ms" "kMaxStaleness = 1s")
 waybill_add_mutation(long_staleness replica replica.cpp
   "kMaxStaleness = 990ms" "kMaxStaleness = 60s")
+waybill_add_mutation(undated_reply replica coordinator_session.cpp
+  "GetClusterClock().ApplyResponse(*response, send_time)"
+  "GetClusterClock().ApplyResponse(*response, context_.GetTime())")
+waybill_add_mutation(undated_heartbeat coordinator node_tracker.cpp
+  "request.heartbeat_sequence() == 0" "true")
 waybill_add_mutation(no_segment_path_check storage segment_file.cpp
   "return CheckPath();" "return OkStatus();")
 waybill_add_mutation(no_write_cutoff replica writer.cpp

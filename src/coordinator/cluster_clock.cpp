@@ -1,41 +1,41 @@
 #include "coordinator/cluster_clock.h"
 
-#include <algorithm>
-
 namespace waybill {
+namespace {
 
-Task<> ClusterClock::WaitForOlderAppender() {
-  while (!has_older_appender_ || !has_sent_heartbeat_) co_await older_appender_answered_.Wait();
+// Covers the heartbeats with which the nodes report to a new appender.
+constexpr Duration kEvidenceTimeout = 1500ms;
+constexpr Duration kMaxMedianAge = RemoteClock::kMaxSampleInterval;
+
+}  // namespace
+
+int64_t ClusterClock::GetWallTimeUs() const {
+  const std::optional<int64_t> time_us = time_.GetTimeUs(clock_.GetTime());
+  return time_us ? *time_us : clock_.GetWallTimeUs();
 }
 
-void ClusterClock::ApplySurvey(const ClockSurvey& survey) {
-  if (!has_older_appender_) return;
-  survey_ = survey;
-  survey_time_ = clock_.GetTime();
-  has_conflict_ = survey.has_conflict;
-  if (!survey.median_us) return;
-  has_median_ = true;
-  SetTime(*survey.median_us);
-}
-
-std::optional<int64_t> ClusterClock::GetMajorityTimeUs() const {
-  if (!survey_ || !survey_->majority_time_us) return std::nullopt;
-  return *survey_->majority_time_us + (clock_.GetTime() - survey_time_) / 1us;
-}
-
-void ClusterClock::FillHeartbeat(const proto::Retention& retention,
-                                 proto::SyncRequest& heartbeat) const {
-  const int64_t own_time_us = clock_.GetWallTimeUs();
-  heartbeat.set_wall_time_us(own_time_us);
-  if (!has_older_appender_) return;
-  heartbeat.set_uncorrected_wall_time_us(own_time_us);
-  if (const auto majority_time_us = GetMajorityTimeUs()) {
-    heartbeat.set_wall_time_us(*majority_time_us);
-  } else if ((!survey_ || !survey_->is_running_median_safe) && retention.duration_us() != 0) {
-    // Omitting the time instead would leave the median to the older nodes.
-    heartbeat.set_wall_time_us(
-        std::min(own_time_us, retention.cutoff_us() + retention.duration_us()));
+Task<StatusOr<int64_t>> ClusterClock::WaitForTimeUs(ClockEvidence evidence) {
+  const auto has_evidence = [this, evidence] {
+    if (evidence == ClockEvidence::kUndisputed) return !HasConflict();
+    return median_time_ && clock_.GetTime() - *median_time_ <= kMaxMedianAge;
+  };
+  if (has_evidence() ||
+      co_await changed_.WaitUntil(clock_, clock_.GetTime() + kEvidenceTimeout, has_evidence)) {
+    co_return GetWallTimeUs();
   }
+  co_return absl::UnavailableError(
+      "no majority of the nodes has confirmed the current time; correct the clocks, or start the "
+      "nodes and coordinators that are down");
+}
+
+void ClusterClock::FillHeartbeat(proto::SyncRequest& heartbeat) {
+  heartbeat.set_heartbeat_sequence(++heartbeat_count_);
+  // Before the wall clock is read, so that it stays a lower bound if the process pauses here.
+  if (reply_time_) {
+    proto::CoordinatorTime& send_time = *heartbeat.mutable_min_send_time() = *reply_time_;
+    send_time.set_time_us(send_time.time_us() + (clock_.GetTime() - receive_time_) / 1us);
+  }
+  heartbeat.set_wall_time_us(clock_.GetWallTimeUs());
 }
 
 }  // namespace waybill

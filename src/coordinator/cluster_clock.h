@@ -1,90 +1,71 @@
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <optional>
-#include <type_traits>
 
+#include "common/status.h"
+#include "coordinator/remote_clock.h"
 #include "proto/coordinator.pb.h"
-#include "runtime/clock.h"
 #include "runtime/signal.h"
 #include "runtime/task.h"
 
 namespace waybill {
 
-// What a node has learned about the wall clocks without an upgraded appender.
-struct ClockSurvey {
-  std::optional<int64_t> median_us;  // As SyncResponse.median_wall_time_us.
-  // The time that more than half of all nodes have reached, if that many have answered with theirs.
-  std::optional<int64_t> majority_time_us;
-  bool has_conflict = false;            // A known clock differs from this node's.
-  bool is_running_median_safe = false;  // See IsRunningMedianSafe.
+// What a caller requires of the cluster's time.
+enum class ClockEvidence : uint8_t {
+  // A median has arrived since this node started, or all clocks that the appender knows agree.
+  kUndisputed,
+  // A median has arrived in the last few seconds, so most nodes are reporting their clocks.
+  kMajority,
 };
 
-// A node's wall time, corrected by the median of all nodes' clocks, so that a minority of wrong
-// clocks changes no answer. Without a coordinator, the last median advances with the monotonic
-// clock.
+// The cluster's time on a node: the median of all nodes' wall clocks, which neither a minority of
+// wrong clocks nor a paused process can move. Between the appender's replies it advances with the
+// monotonic clock. It is not monotonic itself, and two nodes may differ by a reply's latency.
 class ClusterClock {
  public:
-  explicit ClusterClock(const Clock& clock) : clock_(clock) {}
+  explicit ClusterClock(Clock& clock) : clock_(clock) {}
 
-  // response is a RegisterResponse, or the SyncResponse to a periodic request. A provisional time
-  // never replaces a median.
+  // Never waits or fails. Until a coordinator has sent a time, it is the node's own wall clock.
+  int64_t GetWallTimeUs() const;
+  // Whether GetWallTimeUs is only a guess, because it lacks ClockEvidence::kUndisputed.
+  bool HasConflict() const { return !median_time_ && !has_provisional_time_; }
+  // GetWallTimeUs, for an answer that depends on it. Waits briefly for evidence, and otherwise
+  // fails with kUnavailable.
+  Task<StatusOr<int64_t>> WaitForTimeUs(ClockEvidence evidence);
+
+  // Adds the wall clock, and the fields with which the appender orders and dates the heartbeat.
+  void FillHeartbeat(proto::SyncRequest& heartbeat);
+  // response is a RegisterResponse, or the SyncResponse to a heartbeat. request_time is from before
+  // the first attempt of its request.
   template <typename Response>
-  void ApplyResponse(const Response& response) {
-    has_older_appender_ = !response.has_median_wall_time_us() &&
-                          !response.has_provisional_wall_time_us() &&
-                          !response.has_conflicting_clocks();
-    has_sent_heartbeat_ |= std::is_same_v<Response, proto::SyncResponse>;
-    if (!has_older_appender_) survey_.reset();
-    if (response.has_median_wall_time_us()) {
-      has_median_ = true;
-      SetTime(response.median_wall_time_us());
-    } else if (!has_median_ && response.has_provisional_wall_time_us()) {
-      SetTime(response.provisional_wall_time_us());
+  void ApplyResponse(const Response& response, TimePoint request_time) {
+    const TimePoint now = clock_.GetTime();
+    if (response.has_reply_time()) {
+      reply_time_ = response.reply_time();
+      receive_time_ = now;
     }
-    has_conflict_ = survey_ ? survey_->has_conflict : response.has_conflicting_clocks();
-    if (has_older_appender_) older_appender_answered_.NotifyAll();
+    if (response.has_median_wall_time_us()) {
+      if (time_.AddSample(response.median_wall_time_us(), request_time, now)) {
+        median_time_ = request_time;
+      }
+    } else if (!median_time_) {
+      has_provisional_time_ =
+          response.has_provisional_wall_time_us() &&
+          time_.AddSample(response.provisional_wall_time_us(), request_time, now);
+    }
+    changed_.NotifyAll();
   }
-
-  // Returns once an appender of release 1 or 2 has answered the last heartbeat.
-  Task<> WaitForOlderAppender();
-  void ApplySurvey(const ClockSurvey& survey);
-
-  int64_t GetWallTimeUs() const {
-    if (!time_us_) return clock_.GetWallTimeUs();
-    return *time_us_ + (clock_.GetTime() - update_time_) / 1us;
-  }
-
-  bool HasMedian() const { return has_median_; }
-  // Whether GetWallTimeUs is only a guess: it has had no median, and the known clocks disagree.
-  bool HasConflict() const { return !has_median_ && has_conflict_; }
-  // Whether GetWallTimeUs has yet to be compared with another clock.
-  bool IsSurveyPending() const { return !has_median_ && has_older_appender_ && !survey_; }
-  bool HasOlderAppender() const { return has_older_appender_; }
-  // The present value of ClockSurvey::majority_time_us.
-  std::optional<int64_t> GetMajorityTimeUs() const;
-
-  // An older appender expires events by heartbeat.wall_time_us, so it gets a time with which a
-  // minority of fast clocks cannot raise the cutoff of retention.
-  void FillHeartbeat(const proto::Retention& retention, proto::SyncRequest& heartbeat) const;
 
  private:
-  void SetTime(int64_t time_us) {
-    time_us_ = time_us;
-    update_time_ = clock_.GetTime();
-  }
-
-  const Clock& clock_;
-  std::optional<int64_t> time_us_;
-  TimePoint update_time_;
-  std::optional<ClockSurvey> survey_;
-  TimePoint survey_time_;
-  bool has_median_ = false;
-  bool has_conflict_ = false;
-  bool has_older_appender_ = false;
-  bool has_sent_heartbeat_ = false;
-  Signal older_appender_answered_;
+  Clock& clock_;
+  RemoteClock time_;
+  std::optional<TimePoint> median_time_;  // When the last median was requested.
+  bool has_provisional_time_ = false;
+  std::optional<proto::CoordinatorTime> reply_time_;  // Of the reply that arrived at receive_time_.
+  TimePoint receive_time_;
+  uint64_t heartbeat_count_ = 0;
+  Signal changed_;
 };
 
 }  // namespace waybill

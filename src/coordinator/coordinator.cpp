@@ -41,7 +41,7 @@ class Coordinator::Implementation {
         role_mover_(runtime.clock, follower_, appender_, dispatcher_, host_monitor_, rpc_,
                     options_),
         topology_changer_(follower_.GetState(), appender_, rpc_),
-        node_tracker_(runtime.clock),
+        node_tracker_(runtime),
         traffic_tracker_(runtime.clock),
         standby_monitor_(runtime.clock, follower_, rpc_, traffic_tracker_,
                          options_.advertised_address, options_.add_log_status),

@@ -10,25 +10,8 @@ namespace {
 // Well below the five minutes that latest looks ahead.
 constexpr Duration kMaxClockDifference = 1min;
 
-}  // namespace
-
-bool IsRegisteredNode(const proto::Process& process) {
-  return process.role() == proto::ROLE_NODE && !process.rpc_address().empty();
-}
-
-std::vector<int64_t> ListReportedTimes(const NodeTracker& tracker, const Topology& topology,
-                                       const Clock& clock) {
-  const TimePoint now = clock.GetTime();
-  std::vector<int64_t> times;
-  for (const proto::Process& process : topology.GetMessage().processes()) {
-    if (!IsRegisteredNode(process)) continue;
-    const NodeTracker::Heartbeat* const heartbeat = tracker.FindRecentHeartbeat(process);
-    if (heartbeat == nullptr || !heartbeat->wall_time_us) continue;
-    times.push_back(*heartbeat->wall_time_us + (now - heartbeat->time) / 1us);
-  }
-  return times;
-}
-
+// Returns nothing unless times determine the median of node_count clocks to within a minute.
+// own_time_us decides between the two middle values.
 std::optional<int64_t> ComputeMedianWallTime(std::vector<int64_t> times, size_t node_count,
                                              int64_t own_time_us) {
   const size_t majority_size = node_count / 2 + 1;
@@ -42,10 +25,35 @@ std::optional<int64_t> ComputeMedianWallTime(std::vector<int64_t> times, size_t 
   return std::clamp(own_time_us, times[(times.size() - 1) / 2], times[times.size() / 2]);
 }
 
-bool AreClocksConsistent(const std::vector<int64_t>& times, int64_t own_time_us) {
-  return !times.empty() && std::ranges::all_of(times, [own_time_us](int64_t time_us) {
-    return std::abs(time_us - own_time_us) <= kMaxClockDifference / 1us;
-  });
+}  // namespace
+
+ClusterTime ComputeClusterTime(const NodeTracker& tracker, const Topology& topology,
+                               const Clock& clock) {
+  const TimePoint now = clock.GetTime();
+  const int64_t own_time_us = clock.GetWallTimeUs();
+  std::vector<int64_t> dated_times;
+  size_t node_count = 0;
+  size_t report_count = 0;
+  size_t agreeing_count = 0;
+  for (const proto::Process& process : topology.GetMessage().processes()) {
+    if (process.role() != proto::ROLE_NODE || process.rpc_address().empty()) continue;
+    ++node_count;
+    const NodeTracker::Heartbeat* const heartbeat = tracker.FindRecentHeartbeat(process);
+    if (heartbeat == nullptr || !heartbeat->wall_time_us) continue;
+    const std::optional<int64_t> dated_time_us = heartbeat->GetDatedWallTimeUs(now);
+    if (dated_time_us) dated_times.push_back(*dated_time_us);
+    // An undated report may be old. It can withhold a provisional time, but never supplies a time.
+    const int64_t time_us = dated_time_us.value_or(*heartbeat->wall_time_us);
+    ++report_count;
+    agreeing_count += std::abs(time_us - own_time_us) <= kMaxClockDifference / 1us;
+  }
+  if (const auto median_us =
+          ComputeMedianWallTime(std::move(dated_times), node_count, own_time_us)) {
+    return {.median_us = median_us};
+  }
+  // A majority of the reports would not do, because it may be a minority of all clocks.
+  if (report_count > 0 && agreeing_count == report_count) return {.provisional_us = own_time_us};
+  return {};
 }
 
 }  // namespace waybill

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <functional>
 
-#include "coordinator/retention_checks.h"
 #include "manifest/quorum.h"
 
 namespace waybill {
@@ -26,10 +25,42 @@ void FillShardStatus(const proto::Shard& shard, const ShardMetadata& state,
 
 }  // namespace
 
+std::optional<int64_t> NodeTracker::Heartbeat::GetDatedWallTimeUs(TimePoint now) const {
+  return now <= wall_clock_time + kHeartbeatTimeout ? wall_clock.GetTimeUs(now) : std::nullopt;
+}
+
+proto::CoordinatorTime NodeTracker::GetCoordinatorTime() const {
+  proto::CoordinatorTime time;
+  time.set_clock_id(clock_id_);
+  time.set_time_us(clock_.GetTime().time_since_epoch() / 1us);
+  return time;
+}
+
+std::optional<TimePoint> NodeTracker::FindSendTime(const proto::SyncRequest& request) const {
+  // Release 3 does not date its heartbeats.
+  if (request.heartbeat_sequence() == 0) return clock_.GetTime();
+  if (request.min_send_time().clock_id() != clock_id_) return std::nullopt;
+  return TimePoint(request.min_send_time().time_us() * 1us);
+}
+
+void NodeTracker::RecordRegistration(const proto::Process& process,
+                                     const proto::RegisterRequest& request) {
+  Heartbeat& heartbeat = heartbeats_[process.id()];
+  if (heartbeat.incarnation == process.incarnation()) return;
+  heartbeat = {.incarnation = process.incarnation(), .time = clock_.GetTime()};
+  if (request.has_wall_time_us()) heartbeat.wall_time_us = request.wall_time_us();
+  halt_reasons_.erase(process.id());
+}
+
 void NodeTracker::RecordHeartbeat(const proto::Process& process,
                                   const proto::SyncRequest& request) {
   Heartbeat& heartbeat = heartbeats_[process.id()];
-  heartbeat.incarnation = process.incarnation();
+  if (heartbeat.incarnation != process.incarnation()) {
+    heartbeat = {.incarnation = process.incarnation()};
+  }
+  // A coordinator that resumes from a pause forwards the heartbeats that waited in its sockets.
+  if (request.heartbeat_sequence() < heartbeat.sequence) return;
+  heartbeat.sequence = request.heartbeat_sequence();
   heartbeat.time = clock_.GetTime();
   heartbeat.reports = request.reports();
   heartbeat.disk = request.disk();
@@ -38,8 +69,10 @@ void NodeTracker::RecordHeartbeat(const proto::Process& process,
   heartbeat.topology_version = request.topology_version();
   heartbeat.wall_time_us =
       request.has_wall_time_us() ? std::optional(request.wall_time_us()) : std::nullopt;
-  if (request.has_uncorrected_wall_time_us()) {
-    heartbeat.wall_time_us = request.uncorrected_wall_time_us();
+  const std::optional<TimePoint> send_time = FindSendTime(request);
+  if (heartbeat.wall_time_us && send_time &&
+      heartbeat.wall_clock.AddSample(*heartbeat.wall_time_us, *send_time, heartbeat.time)) {
+    heartbeat.wall_clock_time = heartbeat.time;
   }
   heartbeat.stored_retention_revision = request.has_stored_retention_revision()
                                             ? std::optional(request.stored_retention_revision())
@@ -98,22 +131,35 @@ std::vector<std::string> NodeTracker::ListOutdatedNodes(const Topology& topology
 }
 
 size_t NodeTracker::GetMajoritySize(const Topology& topology) const {
-  return ComputeMajoritySize(topology, [this](const proto::Process& process) {
-    return FindRecentHeartbeat(process) != nullptr;
-  });
+  const proto::Topology& message = topology.GetMessage();
+  const auto is_counted = [&](const proto::Process& process) {
+    const auto is_hosted = [&](const proto::Shard& shard) {
+      return FindAssignment(shard, process.id()) != nullptr;
+    };
+    return process.role() == proto::ROLE_NODE &&
+           (std::ranges::count(message.drained_node_ids(), process.id()) == 0 ||
+            FindRecentHeartbeat(process) != nullptr ||
+            std::ranges::any_of(message.shards(), is_hosted));
+  };
+  return std::ranges::count_if(message.processes(), is_counted) / 2 + 1;
 }
 
-// The heartbeats' ages are not added: they only make the estimate earlier, by at most 2 s.
 StatusOr<int64_t> NodeTracker::EstimateWallTimeUs(const Topology& topology) const {
   std::vector<int64_t> times;
   for (const proto::Process& process : topology.GetMessage().processes()) {
     const Heartbeat* heartbeat = FindRecentHeartbeat(process);
-    if (process.role() == proto::ROLE_NODE && heartbeat != nullptr && heartbeat->wall_time_us) {
-      times.push_back(*heartbeat->wall_time_us);
+    if (process.role() != proto::ROLE_NODE || heartbeat == nullptr) continue;
+    if (const auto time_us = heartbeat->GetDatedWallTimeUs(clock_.GetTime())) {
+      times.push_back(*time_us);
     }
   }
   const size_t majority_size = GetMajoritySize(topology);
-  if (times.size() < majority_size) return MakeMissingClocksError(majority_size, times.size());
+  if (times.size() < majority_size) {
+    return MakeError(StatusCode::kResourceExhausted,
+                     "the current time needs the clocks of {} nodes, and {} have reported; start "
+                     "the nodes that are down, or forget them",
+                     majority_size, times.size());
+  }
   std::ranges::sort(times, std::greater());
   return std::max<int64_t>(std::min(times[majority_size - 1], clock_.GetWallTimeUs()), 0);
 }
@@ -122,11 +168,8 @@ Status NodeTracker::CheckRetentionIsStored(const Topology& topology) const {
   const proto::Topology& message = topology.GetMessage();
   const auto has_stored = [&](const proto::Process& process) {
     const Heartbeat* const heartbeat = FindRecentHeartbeat(process);
-    if (process.role() != proto::ROLE_NODE || heartbeat == nullptr) return false;
-    if (heartbeat->stored_retention_revision >= message.retention().revision()) return true;
-    // An older release reports only what it has received.
-    return !heartbeat->stored_retention_revision &&
-           heartbeat->topology_version >= topology.GetVersion();
+    return process.role() == proto::ROLE_NODE && heartbeat != nullptr &&
+           heartbeat->stored_retention_revision >= message.retention().revision();
   };
   const auto has_quorum = [&](const proto::Shard& shard) {
     return HasWriteQuorum(std::ranges::count_if(shard.replicas(), [&](const auto& replica) {

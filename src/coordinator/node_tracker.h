@@ -6,7 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/remote_clock.h"
 #include "manifest/cluster_state.h"
+#include "runtime/runtime.h"
 #include "runtime/signal.h"
 
 namespace waybill {
@@ -15,21 +17,32 @@ namespace waybill {
 class NodeTracker {
  public:
   struct Heartbeat {
+    // The node's wall clock at now, if a recent heartbeat had a known age.
+    std::optional<int64_t> GetDatedWallTimeUs(TimePoint now) const;
+
     LogIndex incarnation = 0;
-    TimePoint time;
+    uint64_t sequence = 0;
+    TimePoint time;  // Of the arrival. The contents may be much older.
     google::protobuf::RepeatedPtrField<proto::ReplicaReport> reports;
     proto::DiskReport disk;
     std::optional<proto::HealthReport> health;
     uint64_t sent_request_count = 0;
     LogIndex topology_version = 0;
-    std::optional<int64_t> wall_time_us;  // Of the node, at about time.
+    std::optional<int64_t> wall_time_us;  // As reported, so only a lower bound.
+    RemoteClock wall_clock;
+    TimePoint wall_clock_time;  // When wall_clock last accepted a sample.
     std::optional<uint64_t> stored_retention_revision;
   };
 
-  explicit NodeTracker(Clock& clock) : clock_(clock) {}
+  explicit NodeTracker(Runtime& runtime) : clock_(runtime.clock), clock_id_(runtime.random() | 1) {}
 
-  // process is an element of the topology, which bounds the number of entries.
+  // process is an element of the topology, which bounds the number of entries. Ignores a request
+  // that a later heartbeat has superseded.
   void RecordHeartbeat(const proto::Process& process, const proto::SyncRequest& request);
+  // Counts as the first heartbeat of the run that process now describes.
+  void RecordRegistration(const proto::Process& process, const proto::RegisterRequest& request);
+  // A node returns it in its next heartbeat, which bounds the age of that heartbeat.
+  proto::CoordinatorTime GetCoordinatorTime() const;
   void SetHaltReason(const proto::Process& process, std::string reason);
 
   // Null unless the current incarnation has sent a recent heartbeat.
@@ -45,7 +58,7 @@ class NodeTracker {
   proto::ClusterStatusResponse MakeStatus(const ClusterState& state,
                                           TimePoint run_start_time) const;
   // The latest time that this process's wall clock and those of a majority of all nodes have
-  // reached. A node without a recent heartbeat has reached none. Fails, with kResourceExhausted so
+  // reached. A node without a dated wall time has reached none. Fails, with kResourceExhausted so
   // that no other coordinator takes over, unless a majority has reported.
   StatusOr<int64_t> EstimateWallTimeUs(const Topology& topology) const;
   // Fails in the same way unless a majority of all nodes, and a write quorum of some shard, have
@@ -59,11 +72,15 @@ class NodeTracker {
     std::string text;
   };
 
+  // A lower bound, or nullopt if request has none on this process's clock.
+  std::optional<TimePoint> FindSendTime(const proto::SyncRequest& request) const;
   // Whether every node that has ever registered is up.
   bool AreAllNodesUp(const Topology& topology) const;
+  // More than half of the nodes, apart from those that are drained, empty and down.
   size_t GetMajoritySize(const Topology& topology) const;
 
   Clock& clock_;
+  const uint64_t clock_id_;
   absl::flat_hash_map<NodeId, Heartbeat> heartbeats_;
   absl::flat_hash_map<NodeId, HaltReason> halt_reasons_;
 };

@@ -99,11 +99,7 @@ Task<StatusOr<proto::RegisterResponse>> RequestHandler::HandleRegister(
     }
   }
   CO_ASSIGN_OR_RETURN(const bool is_registered, *decision);
-  if (is_registered) {
-    proto::SyncRequest heartbeat;
-    if (request.has_wall_time_us()) heartbeat.set_wall_time_us(request.wall_time_us());
-    node_tracker_.RecordHeartbeat(*process, heartbeat);
-  }
+  if (is_registered) node_tracker_.RecordRegistration(*process, request);
   proto::RegisterResponse response;
   FillHeader(response.mutable_header());
   response.set_is_registered(is_registered);

@@ -1,7 +1,5 @@
 #include "coordinator/retention_checks.h"
 
-#include <algorithm>
-
 #include "event/timestamp.h"
 
 namespace waybill {
@@ -21,31 +19,6 @@ std::string MakeDeletionWarning(const proto::RetentionPlan& plan) {
                      FormatTimestamp(plan.retention().cutoff_us()),
                      DescribeRowCount(plan.min_expired_row_count(), plan.max_expired_row_count()),
                      plan.total_row_count());
-}
-
-size_t ComputeMajoritySize(const Topology& topology,
-                           absl::FunctionRef<bool(const proto::Process&)> is_up) {
-  const proto::Topology& message = topology.GetMessage();
-  const auto is_counted = [&](const proto::Process& process) {
-    const auto is_hosted = [&](const proto::Shard& shard) {
-      return FindAssignment(shard, process.id()) != nullptr;
-    };
-    return process.role() == proto::ROLE_NODE &&
-           (std::ranges::count(message.drained_node_ids(), process.id()) == 0 || is_up(process) ||
-            std::ranges::any_of(message.shards(), is_hosted));
-  };
-  return std::ranges::count_if(message.processes(), is_counted) / 2 + 1;
-}
-
-bool IsRunningMedianSafe(size_t running_count, size_t majority_size) {
-  return running_count / 2 + 1 >= majority_size;
-}
-
-Status MakeMissingClocksError(size_t majority_size, size_t report_count) {
-  return MakeError(StatusCode::kResourceExhausted,
-                   "the current time needs the clocks of {} nodes, and {} have reported; start "
-                   "the nodes that are down, or forget them",
-                   majority_size, report_count);
 }
 
 Status CheckCountsAreComplete(const Topology& topology, const proto::RetentionPlan& plan) {

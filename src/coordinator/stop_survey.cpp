@@ -14,7 +14,7 @@ namespace {
 
 constexpr Duration kCallTimeout = 2s;
 // Outlasts the node's own calls.
-constexpr Duration kCheckLinksTimeout = 4s;
+constexpr Duration kCheckNodeTimeout = 4s;
 
 // Replaces the entries of a status with the present answers of the processes.
 class StatusUpdater {
@@ -42,7 +42,7 @@ class StatusUpdater {
   Task<> UpdateLinks(std::vector<const proto::Process*> processes) {
     std::erase_if(processes,
                   [](const auto* process) { return process->role() != proto::ROLE_NODE; });
-    proto::CheckLinksRequest request;
+    proto::CheckNodeRequest request;
     for (const proto::Process* process : processes) request.add_node_ids(process->id());
     TaskGroup calls;
     for (const proto::Process* process : processes) calls.Spawn(UpdateNodeLinks(*process, request));
@@ -82,10 +82,10 @@ class StatusUpdater {
     }
   }
 
-  Task<> UpdateNodeLinks(const proto::Process& process, const proto::CheckLinksRequest& request) {
+  Task<> UpdateNodeLinks(const proto::Process& process, const proto::CheckNodeRequest& request) {
     proto::NodeStatus& node = GetNodeStatus(process);
-    const auto response = co_await CallWithReconnect(clock_, rpc_, kCheckLinksMethod, process,
-                                                     request, kCheckLinksTimeout);
+    const auto response = co_await CallWithReconnect(clock_, rpc_, kCheckNodeMethod, process,
+                                                     request, kCheckNodeTimeout);
     if (!response.ok()) {
       // Releases 1 and 2 lack the method.
       if (!absl::IsUnimplemented(response.status())) node.set_is_up(false);

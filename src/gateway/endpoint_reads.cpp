@@ -121,21 +121,6 @@ StatusOr<ServerResponse> RenderLatest(LatestRows shipments, std::string_view row
   return ServerResponse{.body = std::move(body)};
 }
 
-Task<Status> WaitForClockSurvey(Clock& clock, const ClusterClock& cluster_clock) {
-  constexpr Duration kTimeout = 3s;
-  constexpr Duration kPollInterval = 10ms;
-  const TimePoint deadline = clock.GetTime() + kTimeout;
-  while (cluster_clock.IsSurveyPending()) {
-    if (clock.GetTime() >= deadline) {
-      co_return absl::UnavailableError(
-          R"(the default "to" needs the current time, which no coordinator has confirmed since )"
-          R"(this node started; set "to", or retry)");
-    }
-    co_await SleepFor(clock, kPollInterval);
-  }
-  co_return OkStatus();
-}
-
 }  // namespace
 
 EndpointResult ReadShipmentEvents(EndpointCall& call) {
@@ -151,14 +136,10 @@ EndpointResult ReadLatestEvents(EndpointCall& call) {
   proto::LatestRequest request;
   CO_RETURN_IF_ERROR(LoadReadOptions(call, *request.mutable_options()));
   if (!request.options().has_time_range()) {
-    const ClusterClock& clock = call.router.GetClusterClock();
-    CO_RETURN_IF_ERROR(co_await WaitForClockSurvey(call.runtime.clock, clock));
-    if (clock.HasConflict()) {
-      co_return absl::UnavailableError(
-          R"(the default "to" needs the current time, but the clocks of the running nodes and the )"
-          R"(coordinator disagree; set "to", correct the clocks, or start the nodes that are down)");
-    }
-    const int64_t to_us = clock.GetWallTimeUs() + kLatestHorizon.count();
+    const StatusOr<int64_t> now_us =
+        co_await call.router.GetClusterClock().WaitForTimeUs(ClockEvidence::kUndisputed);
+    if (!now_us.ok()) co_return AddContext(now_us.status(), R"(cannot choose the default "to")");
+    const int64_t to_us = *now_us + kLatestHorizon.count();
     ToProto(TimeRange{.last = to_us - 1}, request.mutable_options()->mutable_time_range());
   }
   for (const auto& [shipment_id, row] : shipments) request.add_shipment_ids(shipment_id);

@@ -1,9 +1,6 @@
 // The endpoints that show and change the retention.
 #include <nlohmann/json.hpp>
-#include <set>
 
-#include "coordinator/retention_checks.h"
-#include "event/timestamp.h"
 #include "gateway/read_request.h"
 #include "gateway/retention_json.h"
 #include "manifest/proto_conversion.h"
@@ -16,7 +13,6 @@ constexpr Duration kPollInterval = 100ms;
 constexpr Duration kExpiryTimeout = 6s;
 constexpr Duration kReplicaSyncTimeout = 2s;
 constexpr Duration kStalenessBound = 1s;
-constexpr Duration kMaxClockDifference = 1min;
 
 StatusOr<proto::UpdateRetentionRequest> ReadUpdateRequest(EndpointCall& call) {
   RETURN_IF_ERROR(ReadBodyParameters(call, {"confirm", "dry_run"}));
@@ -50,98 +46,7 @@ Task<StatusOr<proto::UpdateRetentionResponse>> SendUpdate(EndpointCall& call,
   if (absl::IsResourceExhausted(response.status())) {
     co_return absl::UnavailableError(response.status().message());
   }
-  // Release 1 does not warn about up to 1% of the events.
-  if (response.ok() && response->plan().warning().empty()) {
-    response->mutable_plan()->set_warning(MakeDeletionWarning(response->plan()));
-  }
   co_return response;
-}
-
-struct NodeCounts {
-  size_t running_count = 0;
-  size_t majority_size = 0;
-};
-
-NodeCounts CountNodes(const Topology& topology, const proto::ClusterStatusResponse& cluster) {
-  std::set<NodeId> up_ids;
-  for (const proto::NodeStatus& node : cluster.nodes()) {
-    if (node.is_up()) up_ids.insert(node.node_id());
-  }
-  const size_t majority_size = ComputeMajoritySize(
-      topology, [&](const proto::Process& process) { return up_ids.contains(process.id()); });
-  return {up_ids.size(), majority_size};
-}
-
-// Most of the running nodes may still be a minority with fast clocks.
-Status CheckPlannedCutoff(const Topology& topology, const proto::Retention& planned,
-                          int64_t now_us) {
-  const int64_t expected_cutoff_us = now_us - planned.duration_us();
-  if (ReadCutoff(planned) <=
-      std::max(topology.GetCutoff(), expected_cutoff_us + kMaxClockDifference / 1us)) {
-    return OkStatus();
-  }
-  return MakeError(
-      StatusCode::kUnavailable,
-      "the coordinator would expire the events before {}, but this node's time gives {}; "
-      "nothing was changed; correct the clocks",
-      FormatTimestamp(planned.cutoff_us()), FormatTimestamp(expected_cutoff_us));
-}
-
-// An older coordinator takes the time from the running nodes, which may be a minority.
-Status CheckClocks(const Topology& topology, NodeCounts counts, const proto::Retention& planned,
-                   const ClusterClock& clock) {
-  const auto [running_count, majority_size] = counts;
-  if (running_count < majority_size) {
-    return absl::UnavailableError(MakeMissingClocksError(majority_size, running_count).message());
-  }
-  const std::optional<int64_t> majority_time_us = clock.GetMajorityTimeUs();
-  RETURN_IF_ERROR(
-      CheckPlannedCutoff(topology, planned, majority_time_us.value_or(clock.GetWallTimeUs())));
-  if (ReadCutoff(planned) <= topology.GetCutoff() || !clock.HasOlderAppender() ||
-      majority_time_us || IsRunningMedianSafe(running_count, majority_size)) {
-    return OkStatus();
-  }
-  return MakeError(
-      StatusCode::kUnavailable,
-      "the coordinator runs an older release, and its median of {} nodes may follow a "
-      "minority of fast clocks; nothing was changed; start the nodes that are down, or "
-      "upgrade the coordinators or {} nodes",
-      running_count, majority_size);
-}
-
-Task<Status> CheckPlan(EndpointCall& call, const proto::RetentionPlan& plan) {
-  CO_ASSIGN_OR_RETURN(const auto cluster,
-                      co_await call.router.CallCoordinator(kClusterStatusMethod, {}));
-  const Topology topology(cluster.topology());
-  CO_RETURN_IF_ERROR(CheckClocks(topology, CountNodes(topology, cluster), plan.retention(),
-                                 call.router.GetClusterClock()));
-  const Status status = CheckCountsAreComplete(topology, plan);
-  if (!status.ok()) co_return absl::UnavailableError(status.message());
-  for (const proto::OperationStatus& entry : cluster.operations()) {
-    CO_RETURN_IF_ERROR(CheckBackupConflict(plan, entry.operation()));
-  }
-  co_return OkStatus();
-}
-
-// While an older coordinator may append, a change is first checked as a dry run.
-Task<StatusOr<proto::UpdateRetentionResponse>> CheckAndSendUpdate(
-    EndpointCall& call, proto::UpdateRetentionRequest request) {
-  const SharedTopology topology = call.router.GetTopology();
-  if (request.is_dry_run() || request.duration_us() == 0 ||
-      (topology && topology->HasFeature(kRetentionChecksFeature))) {
-    co_return co_await SendUpdate(call, request);
-  }
-  proto::UpdateRetentionRequest dry_run = request;
-  dry_run.set_is_dry_run(true);
-  auto preview = co_await SendUpdate(call, dry_run);
-  if (preview.ok()) {
-    if (!request.is_confirmed() && !preview->plan().warning().empty()) co_return preview;
-    CO_RETURN_IF_ERROR(co_await CheckPlan(call, preview->plan()));
-  } else if (!absl::IsInvalidArgument(preview.status())) {
-    // With an outdated revision the request changes nothing, but succeeds if it is a repetition.
-    co_return preview;
-  }
-  co_return co_await SendUpdate(call, request);
 }
 
 // Replicas that reach no coordinator serve bounded reads once all of them agree. A strong read
@@ -193,7 +98,7 @@ EndpointResult UpdateRetention(EndpointCall& call) {
   CO_ASSIGN_OR_RETURN(auto request, ReadUpdateRequest(call));
   CO_ASSIGN_OR_RETURN(const uint64_t revision, co_await GetExpectedRevision(call));
   request.set_expected_revision(revision);
-  CO_ASSIGN_OR_RETURN(auto response, co_await CheckAndSendUpdate(call, request));
+  CO_ASSIGN_OR_RETURN(auto response, co_await SendUpdate(call, request));
   if (response.is_applied()) {
     // The plan cannot decide this, since that of a repeated request counts no event.
     const bool may_delete_events = request.is_confirmed() && request.duration_us() != 0;

@@ -40,7 +40,7 @@ class Router {
   // Returns the concatenated last rows of the shipments that have one, in no particular order.
   Task<StatusOr<std::string>> ReadLatestRows(proto::LatestRequest request);
   // The node's wall time, corrected by the other nodes' clocks.
-  const ClusterClock& GetClusterClock() const { return coordinators_.GetClusterClock(); }
+  ClusterClock& GetClusterClock() const { return coordinators_.GetClusterClock(); }
   QueryRouter& GetQueryRouter() { return queries_; }
   ZoneVerifier& GetZoneVerifier() { return zone_verifier_; }
   OffsetRecorder& GetOffsetRecorder() { return offset_recorder_; }

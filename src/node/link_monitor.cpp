@@ -56,8 +56,8 @@ void LinkMonitor::FillReport(proto::HealthReport& report) const {
   }
 }
 
-Task<proto::CheckLinksResponse> LinkMonitor::CheckLinks(proto::CheckLinksRequest request) {
-  proto::CheckLinksResponse response;
+Task<proto::CheckNodeResponse> LinkMonitor::CheckLinks(proto::CheckNodeRequest request) {
+  proto::CheckNodeResponse response;
   TaskGroup calls;
   for (const auto& [id, link] : links_) {
     if (id == node_id_ || std::ranges::count(request.node_ids(), id) == 0) continue;
@@ -69,7 +69,7 @@ Task<proto::CheckLinksResponse> LinkMonitor::CheckLinks(proto::CheckLinksRequest
   co_return response;
 }
 
-Task<> LinkMonitor::AddLinkIfFailed(proto::Process process, proto::CheckLinksResponse& response) {
+Task<> LinkMonitor::AddLinkIfFailed(proto::Process process, proto::CheckNodeResponse& response) {
   const TimePoint deadline = clock_.GetTime() + kRetryWindow;
   Status status;
   while (true) {

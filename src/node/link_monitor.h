@@ -22,7 +22,7 @@ class LinkMonitor {
               Signal& topology_changed, NodeId node_id, SlownessMonitor& slowness);
 
   void FillReport(proto::HealthReport& report) const;
-  Task<proto::CheckLinksResponse> CheckLinks(proto::CheckLinksRequest request);
+  Task<proto::CheckNodeResponse> CheckLinks(proto::CheckNodeRequest request);
 
  private:
   struct Link {
@@ -35,7 +35,7 @@ class LinkMonitor {
   void UpdateLinks();
   Task<> MonitorLink(proto::Process process, Link& link);
   Task<> MonitorGatewayLinks();
-  Task<> AddLinkIfFailed(proto::Process process, proto::CheckLinksResponse& response);
+  Task<> AddLinkIfFailed(proto::Process process, proto::CheckNodeResponse& response);
 
   Clock& clock_;
   RpcClient& rpc_;

@@ -8,7 +8,6 @@
 #include "gateway/traffic_reporter.h"
 #include "manifest/api_keys.h"
 #include "manifest/upgrade_rules.h"
-#include "node/clock_survey.h"
 #include "node/disk_probe.h"
 #include "node/isolation_monitor.h"
 #include "node/link_monitor.h"
@@ -122,9 +121,8 @@ class Node::Implementation {
   Status Start() {
     run_identity_.set_registration_nonce(runtime_.random() | 1);
     AddIdentifyMethod(server_, run_identity_);
-    AddWallTimeMethod(server_, runtime_.clock);
-    server_.AddMethod(kCheckLinksMethod, [this](proto::CheckLinksRequest request) {
-      return HandleCheckLinks(std::move(request));
+    server_.AddMethod(kCheckNodeMethod, [this](proto::CheckNodeRequest request) {
+      return HandleCheckNode(std::move(request));
     });
     replicas_.AddMethods(server_);
     queries_.AddMethods(server_);
@@ -184,7 +182,7 @@ class Node::Implementation {
     for (const MetricSource& add_metrics : options_.metric_sources) co_await add_metrics(metrics);
   }
 
-  Task<StatusOr<proto::CheckLinksResponse>> HandleCheckLinks(proto::CheckLinksRequest request) {
+  Task<StatusOr<proto::CheckNodeResponse>> HandleCheckNode(proto::CheckNodeRequest request) {
     if (!link_monitor_) co_return absl::UnavailableError("this node is starting");
     co_return co_await link_monitor_->CheckLinks(std::move(request));
   }
@@ -298,7 +296,6 @@ class Node::Implementation {
         *context_, [this] { return replicas_.IsReady(); }, MakeRestoreWriter()));
     tasks_.Spawn(MonitorIsolation(runtime_.clock, rpc_, topology_watcher_, node_id_,
                                   [this] { return replicas_.GetCurrentTime(); }));
-    tasks_.Spawn(RunClockSurveys(runtime_.clock, rpc_, coordinators_, topology_, node_id_));
     tasks_.Spawn(RunSegmentCleanup(*context_, topology_changed_));
     co_return OkStatus();
   }
@@ -349,10 +346,11 @@ class Node::Implementation {
   // Returns a topology in which this run is the registered one.
   Task<StatusOr<proto::Topology>> RegisterProcess(proto::RegisterRequest request) {
     for (Backoff backoff = kRegistrationBackoff;;) {
+      const TimePoint request_time = runtime_.clock.GetTime();
       request.set_wall_time_us(runtime_.clock.GetWallTimeUs());
       auto response = co_await coordinators_.Call(kRegisterMethod, request);
       if (response.ok()) {
-        coordinators_.GetClusterClock().ApplyResponse(*response);
+        coordinators_.GetClusterClock().ApplyResponse(*response, request_time);
         const Topology topology(response->topology());
         const proto::Process* process = topology.FindProcessByName(options_.name);
         if (process != nullptr &&

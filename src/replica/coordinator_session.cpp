@@ -134,7 +134,7 @@ Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) 
       report.set_has_deferred_entries(context_.deferring_replica_ids.contains(report.replica_id()));
     }
     FillDiskReport(request.mutable_disk());
-    client_.GetClusterClock().FillHeartbeat(context_.topology->GetMessage().retention(), request);
+    client_.GetClusterClock().FillHeartbeat(request);
     callbacks_.on_heartbeat(request);
   }
   const TimePoint send_time = context_.GetTime();
@@ -147,7 +147,9 @@ Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) 
     for (ShardState* shard : ListShards()) shard->GetChangeSignal().NotifyAll();
     co_return;
   }
-  if (mode == proto::SYNC_MODE_PERIODIC) client_.GetClusterClock().ApplyResponse(*response);
+  if (mode == proto::SYNC_MODE_PERIODIC) {
+    client_.GetClusterClock().ApplyResponse(*response, send_time);
+  }
   ApplyResponse(*response, send_time);
   for (const proto::ManifestUpdate& update : response->updates()) {
     if (update.version() != 0) continue;

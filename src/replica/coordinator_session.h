@@ -55,6 +55,7 @@ class CoordinatorSession {
     return client_.Call(kSyncMethod, std::move(request));
   }
   int64_t GetClusterTimeUs() const { return client_.GetClusterClock().GetWallTimeUs(); }
+  bool HasClockConflict() const { return client_.GetClusterClock().HasConflict(); }
 
   // Why no coordinator could serve the last request, or OK. A refusal concerns only its request.
   const Status& GetLastError() const { return last_error_; }

@@ -117,8 +117,9 @@ inline constexpr Method<proto::AppendRecoveryRecordRequest, proto::AppendRecover
 // Served by nodes, also before they have registered.
 inline constexpr Method<proto::RevokedKeysRequest, proto::RevokedKeysResponse> kRevokedKeysMethod{
     411};
-inline constexpr Method<proto::WallTimeRequest, proto::WallTimeResponse> kWallTimeMethod{489};
-inline constexpr Method<proto::CheckLinksRequest, proto::CheckLinksResponse> kCheckLinksMethod{497};
+inline constexpr Method<proto::CheckNodeRequest, proto::CheckNodeResponse> kCheckNodeMethod{720};
+inline constexpr Method<proto::CheckEtcdMembersRequest, proto::CheckEtcdMembersResponse>
+    kCheckEtcdMembersMethod{721};
 inline constexpr Method<proto::SurveyNodeRequest, proto::SurveyNodeResponse> kSurveyNodeMethod{360};
 inline constexpr Method<proto::SurveyReplicaRequest, proto::SurveyReplicaResponse>
     kSurveyReplicaMethod{361};

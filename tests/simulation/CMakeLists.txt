@@ -68,4 +68,18 @@ waybill_add_mutation_test(recreated_download "backup" mutation_no_publish_lock)
 set(seed_arguments --seed 1 --seeds 5000)
 waybill_add_mutation_test(no_segment_path_check "durability")
 
+add_library(cluster_clock_test_objects OBJECT
+  recovery_tests/cluster_clock_test.cpp recovery_tests/recovery_fixture.cpp)
+target_link_libraries(cluster_clock_test_objects PUBLIC
+  waybill_simulated_cluster GTest::gmock GTest::gtest_main)
+foreach(mutation undated_reply undated_heartbeat)
+  add_executable(cluster_clock_test_${mutation})
+  target_link_libraries(cluster_clock_test_${mutation} PRIVATE
+    mutation_${mutation} cluster_clock_test_objects)
+  add_test(NAME simulator_detects_${mutation}
+    COMMAND cluster_clock_test_${mutation} --gtest_fail_fast --gtest_filter=-*/0)
+  set_tests_properties(simulator_detects_${mutation} PROPERTIES
+    PASS_REGULAR_EXPRESSION "wrong cluster time")
+endforeach()
+
 add_subdirectory(mixed_version)

@@ -263,7 +263,7 @@ TEST_F(RouterTest, CongestedBackfillDoesNotRefuseLiveBatches) {
   const int64_t now_us = kSimulatedEpochUs - 1h / 1us;
   proto::SyncResponse response;
   response.set_median_wall_time_us(now_us);
-  coordinators_.GetClusterClock().ApplyResponse(response);
+  coordinators_.GetClusterClock().ApplyResponse(response, runtime_.clock.GetTime());
   const std::string late_batch = MakeRows(2000, {.padding_size = 800});
   const std::string live_batch = MakeRows(2000, {.padding_size = 800, .time_us = now_us});
   replicas_[0].error = absl::ResourceExhaustedError("late events are waiting");

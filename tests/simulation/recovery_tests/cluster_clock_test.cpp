@@ -1,0 +1,116 @@
+// The cluster's time across pauses, on whole simulated clusters with one wrong wall clock.
+#include "simulation/cluster/retention_client.h"
+#include "simulation/recovery_tests/recovery_fixture.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kMaxClockError = 1s;
+constexpr Duration kCheckInterval = 2ms;
+constexpr Duration kRetentionDuration = 1h;
+
+class ClusterClockPauseTest : public RecoveryFixture {
+ protected:
+  ClusterClockPauseTest() {
+    StopLoad();
+    cluster_.GetNodes().back()->process.SetWallClockError(GetParam() % 2 == 0 ? 24h : -24h);
+    RunFor(2s);
+    EXPECT_EQ(world_.RunTask(retention_.SetDuration(kRetentionDuration)), OkStatus());
+    checks_.Spawn(CheckClocks());
+  }
+
+  // Below and above RemoteClock::kMaxSampleInterval, and above the default horizon of latest.
+  static Duration GetPauseDuration() {
+    return GetParam() == 1 ? 6min : GetParam() % 3 == 0 ? 15s : 5s;
+  }
+
+  int64_t GetTrueTimeUs() { return cluster_.GetClientClock().GetWallTimeUs(); }
+
+  static ClusterClock& GetClusterClock(Server& node) {
+    return GetNodeRouter(*node.node).GetClusterClock();
+  }
+
+  // Each pause starts at another phase of the heartbeats.
+  void PauseServers(const std::vector<Server*>& servers) {
+    for (Server* server : servers) {
+      RunFor(world_.GetRandom().DrawDuration({1ms, 50ms}));
+      server->process.Pause();
+    }
+  }
+
+  void ResumeServers(const std::vector<Server*>& servers) {
+    for (Server* server : servers) server->process.Resume();
+    RunFor(4s);
+  }
+
+  StatusOr<int64_t> WaitForMajorityTime(Server& node) {
+    return world_.RunTask(GetClusterClock(node).WaitForTimeUs(ClockEvidence::kMajority));
+  }
+
+  // All but the first node, which is a majority.
+  std::vector<Server*> ListOtherNodes() const {
+    return {std::next(cluster_.GetNodes().begin()), cluster_.GetNodes().end()};
+  }
+
+ private:
+  Task<> CheckClocks() {
+    for (;; co_await SleepFor(cluster_.GetClientClock(), kCheckInterval)) {
+      for (Server* node : cluster_.GetNodes()) {
+        if (node->process.IsPaused()) continue;
+        const Duration error = (GetClusterClock(*node).GetWallTimeUs() - GetTrueTimeUs()) * 1us;
+        const int64_t max_cutoff_us = GetTrueTimeUs() - kRetentionDuration / 1us;
+        // Without a median, the estimate drifts with the monotonic clock.
+        if (std::chrono::abs(error) > kMaxClockError + GetPauseDuration() / 100 ||
+            node->node->GetCutoff() > max_cutoff_us) {
+          ADD_FAILURE() << "wrong cluster time on " << node->GetName()
+                        << ": error_ms=" << error / 1ms << " cutoff_us=" << node->node->GetCutoff()
+                        << " max_cutoff_us=" << max_cutoff_us;
+          co_return;
+        }
+      }
+    }
+  }
+
+  RetentionClient retention_{world_, cluster_};
+  TaskScope checks_;
+};
+
+TEST_P(ClusterClockPauseTest, ReplyThatWaitedInAPausedNodeMovesNoTime) {
+  PauseServers(cluster_.GetNodes());
+  RunFor(GetPauseDuration());
+  ResumeServers(cluster_.GetNodes());
+}
+
+TEST_P(ClusterClockPauseTest, HeartbeatsThatAPausedCoordinatorForwardsMoveNoTime) {
+  for (Server* coordinator : cluster_.GetCoordinators()) {
+    PauseServers({coordinator});
+    RunFor(GetPauseDuration() / 2);
+    ResumeServers({coordinator});
+  }
+}
+
+// No later heartbeat supersedes those in the coordinators' sockets.
+TEST_P(ClusterClockPauseTest, OldHeartbeatsOfSilentNodesMoveNoTime) {
+  PauseServers(cluster_.GetCoordinators());
+  RunFor(300ms);
+  PauseServers(ListOtherNodes());
+  RunFor(GetPauseDuration());
+  ResumeServers(cluster_.GetCoordinators());
+  ResumeServers(ListOtherNodes());
+}
+
+TEST_P(ClusterClockPauseTest, MajorityTimeNeedsRecentReportsOfMostNodes) {
+  Server& node = *cluster_.GetNodes().front();
+  EXPECT_EQ(WaitForMajorityTime(node).status(), OkStatus());
+  PauseServers(ListOtherNodes());
+  RunFor(15s);
+  EXPECT_TRUE(absl::IsUnavailable(WaitForMajorityTime(node).status()));
+  EXPECT_FALSE(GetClusterClock(node).HasConflict());
+  ResumeServers(ListOtherNodes());
+  EXPECT_EQ(WaitForMajorityTime(node).status(), OkStatus());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ClusterClockPauseTest, testing::Range<uint64_t>(1, 7));
+
+}  // namespace
+}  // namespace waybill
