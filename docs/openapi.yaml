@@ -1107,7 +1107,7 @@ components:
             properties:
               name: {type: string}
               member_name: {$ref: "#/components/schemas/OptionalString"}
-              state: {type: string, enum: [up, down, unknown]}
+              state: {type: string, enum: [up, down, no_quorum, unknown]}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}

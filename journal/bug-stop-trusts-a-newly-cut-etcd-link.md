@@ -3,5 +3,5 @@
 - **Found:** as a cost of the fix in `bug-unsafe-stop-of-a-control-host.md`.
 - **Symptom:** Right after the link between the two followers began to drop packets, it approved the leader's stop.
 - **Cause:** etcd notices a silent link after its read timeout of 5 s, and a coordinator polls it every 2 s.
-- **Open:** No fix was tried. The check would have to wait that long, or for new traffic on the link.
-- **Test:** `test_safe_to_stop_does_not_rely_on_an_etcd_link_that_was_just_cut`, expected to fail.
+- **Fix:** The check waits that long; see [observed health](observed-health.md).
+- **Test:** `test_safe_to_stop_does_not_rely_on_an_etcd_link_that_was_just_cut`.

@@ -93,7 +93,7 @@ groups:
       - alert: WaybillCommitPathBroken
         expr: >
           max without (instance, rack, impact)
-          (waybill_cluster_problem{kind=~"node_unreachable|coordinator_unreachable|link_down|disk_failed|disk_unreliable"})
+          (waybill_cluster_problem{kind=~"node_unreachable|coordinator_unreachable|link_down|disk_failed|disk_unreliable|resources_exhausted"})
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -82,6 +82,9 @@ class Coordinator::Implementation {
                       std::bind_front(&Implementation::HandleClusterStatus, this));
     server_.AddMethod(kMetricsMethod,
                       [this](const proto::MetricsRequest&) { return CollectMetrics(); });
+    if (options_.check_log_servers) {
+      server_.AddMethod(kCheckEtcdMembersMethod, options_.check_log_servers);
+    }
     server_.AddMethod(kCheckSafeToStopMethod,
                       std::bind_front(&Implementation::CheckSafeToStop, this));
     server_.AddMethod(kZoneOffsetsMethod, HandleZoneOffsets);

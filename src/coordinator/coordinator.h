@@ -31,6 +31,9 @@ struct CoordinatorOptions {
   std::vector<MetricSource> metric_sources;
   // Adds the state of the log's servers to each cluster status.
   std::function<void(proto::ClusterStatusResponse&)> add_log_status = [](auto&) {};
+  // Serves kCheckEtcdMembersMethod, if it is set.
+  std::function<Task<StatusOr<proto::CheckEtcdMembersResponse>>(proto::CheckEtcdMembersRequest)>
+      check_log_servers;
   // Adds what this host measures about the log's servers.
   std::function<void(proto::ControlHostReport&)> add_log_latencies = [](auto&) {};
   // Makes a server the leader. Only called with a member_id that add_log_latencies has reported.

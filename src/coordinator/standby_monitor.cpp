@@ -1,7 +1,7 @@
 #include "coordinator/standby_monitor.h"
 
 #include <algorithm>
-#include "health/cluster_health.h"
+
 #include "runtime/signal.h"
 
 namespace waybill {
@@ -34,7 +34,7 @@ StandbyMonitor::EndpointList StandbyMonitor::ListDownEtcdEndpoints() const {
   add_log_status_(status);
   EndpointList endpoints;
   for (const proto::EtcdMemberStatus& member : status.etcd_members()) {
-    if (GetMemberState(member) == HealthState::kDown) *endpoints.Add() = member.endpoint();
+    if (!member.is_up() && !member.is_unknown()) *endpoints.Add() = member.endpoint();
   }
   return endpoints;
 }

@@ -15,6 +15,10 @@ namespace {
 constexpr Duration kCallTimeout = 2s;
 // Outlasts the node's own calls.
 constexpr Duration kCheckNodeTimeout = 4s;
+constexpr Duration kCheckEtcdTimeout = 9s;
+
+// Release 3 lacks kCheckNodeMethod and kCheckEtcdMembersMethod.
+constexpr ClusterVersion kFirstCheckingVersion = 4;
 
 // Replaces the entries of a status with the present answers of the processes.
 class StatusUpdater {
@@ -38,14 +42,29 @@ class StatusUpdater {
     }
   }
 
-  // A node's periodic checks take up to 8 s to report a link that has failed.
-  Task<> UpdateLinks(std::vector<const proto::Process*> processes) {
-    std::erase_if(processes,
-                  [](const auto* process) { return process->role() != proto::ROLE_NODE; });
+  // The periodic checks take up to 8 s to report a link or a disk that has failed.
+  Task<> RepeatChecks(const std::vector<const proto::Process*>& processes,
+                      const std::vector<std::string>& etcd_endpoints) {
     proto::CheckNodeRequest request;
-    for (const proto::Process* process : processes) request.add_node_ids(process->id());
+    const proto::Process* coordinator = nullptr;
+    for (const proto::Process* process : processes) {
+      if (process->role() == proto::ROLE_NODE) {
+        request.add_node_ids(process->id());
+      } else if (process->max_cluster_version() >= kFirstCheckingVersion &&
+                 std::ranges::count(status_.down_coordinator_ids(), process->id()) == 0) {
+        coordinator = process;
+      }
+    }
     TaskGroup calls;
-    for (const proto::Process* process : processes) calls.Spawn(UpdateNodeLinks(*process, request));
+    for (const proto::Process* process : processes) {
+      if (process->role() == proto::ROLE_NODE &&
+          process->max_cluster_version() >= kFirstCheckingVersion) {
+        calls.Spawn(CheckNode(*process, request));
+      }
+    }
+    if (coordinator != nullptr && !etcd_endpoints.empty()) {
+      calls.Spawn(CheckEtcdMembers(*coordinator, etcd_endpoints));
+    }
     co_await calls.WaitForAll();
   }
 
@@ -58,15 +77,11 @@ class StatusUpdater {
   template <typename Request, typename Response>
   Task<StatusOr<Response>> CallProcess(Method<Request, Response> method,
                                        const proto::Process& process) {
-    const auto identity =
-        co_await CallWithReconnect(clock_, rpc_, kIdentifyProcessMethod, process, {}, kCallTimeout);
-    // Release 1 lacks the method.
-    if (!absl::IsUnimplemented(identity.status())) {
-      CO_RETURN_IF_ERROR(identity.status());
-      if (identity->is_stopping() ||
-          identity->registration_nonce() != process.registration_nonce()) {
-        co_return absl::UnavailableError("the registered run is stopping or has ended");
-      }
+    CO_ASSIGN_OR_RETURN(const auto identity,
+                        co_await CallWithReconnect(clock_, rpc_, kIdentifyProcessMethod, process,
+                                                   {}, kCallTimeout));
+    if (identity.is_stopping() || identity.registration_nonce() != process.registration_nonce()) {
+      co_return absl::UnavailableError("the registered run is stopping or has ended");
     }
     co_return co_await CallWithReconnect(clock_, rpc_, method, process, Request(), kCallTimeout);
   }
@@ -82,18 +97,37 @@ class StatusUpdater {
     }
   }
 
-  Task<> UpdateNodeLinks(const proto::Process& process, const proto::CheckNodeRequest& request) {
+  Task<> CheckNode(const proto::Process& process, const proto::CheckNodeRequest& request) {
     proto::NodeStatus& node = GetNodeStatus(process);
     const auto response = co_await CallWithReconnect(clock_, rpc_, kCheckNodeMethod, process,
                                                      request, kCheckNodeTimeout);
     if (!response.ok()) {
-      // Releases 1 and 2 lack the method.
-      if (!absl::IsUnimplemented(response.status())) node.set_is_up(false);
+      node.set_is_up(false);
       co_return;
+    }
+    if (!response->disk_error().empty()) {
+      node.mutable_health()->set_is_disk_unreliable(true);
+      node.mutable_health()->set_unreliable_disk_cause(response->disk_error());
     }
     for (const proto::LinkReport& failed_link : response->failed_links()) {
       for (proto::LinkReport& link : *node.mutable_health()->mutable_links()) {
         if (link.process_id() == failed_link.process_id()) link = failed_link;
+      }
+    }
+  }
+
+  Task<> CheckEtcdMembers(const proto::Process& coordinator,
+                          const std::vector<std::string>& endpoints) {
+    proto::CheckEtcdMembersRequest request;
+    request.mutable_endpoints()->Add(endpoints.begin(), endpoints.end());
+    const auto response = co_await CallWithReconnect(clock_, rpc_, kCheckEtcdMembersMethod,
+                                                     coordinator, request, kCheckEtcdTimeout);
+    for (proto::EtcdMemberStatus& member : *status_.mutable_etcd_members()) {
+      if (std::ranges::count(endpoints, member.endpoint()) == 0) continue;
+      member.set_is_unknown(true);
+      if (!response.ok()) continue;
+      for (const proto::EtcdMemberStatus& checked_member : response->members()) {
+        if (checked_member.endpoint() == member.endpoint()) member = checked_member;
       }
     }
   }
@@ -161,7 +195,9 @@ Task<StatusOr<std::vector<std::string>>> CheckStop(Clock& clock, RpcClient& rpc,
   StatusUpdater updater(clock, rpc, status);
   co_await updater.UpdateProcesses(processes);
   if (cached_obstacles.empty() && ListStopObstacles(ClusterHealth(status), request).empty()) {
-    co_await updater.UpdateLinks(std::move(processes));
+    std::vector<std::string> etcd_endpoints;
+    if (!request.is_single_machine) etcd_endpoints = ListRequiredEtcdEndpoints(status, request);
+    co_await updater.RepeatChecks(processes, etcd_endpoints);
   }
   // The answers give the present reasons, but never lift a refusal.
   std::vector<std::string> obstacles = ListStopObstacles(ClusterHealth(status), request);

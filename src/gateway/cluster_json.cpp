@@ -4,6 +4,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <set>
+#include <utility>
 
 #include "event/timestamp.h"
 #include "gateway/operation_json.h"
@@ -50,8 +51,14 @@ Json RenderUnfinishedOperations(const proto::ClusterStatusResponse& status) {
   return operations;
 }
 
-// The last few, and the last successful one of each kind, such as the last backup. The latest comes
-// first. The steps are omitted, because they can number thousands.
+bool IsFoundBackup(const proto::OperationStatus& entry) {
+  return entry.operation().spec().kind() == proto::OPERATION_KIND_BACKUP &&
+         entry.operation().state() == proto::OPERATION_STATE_DONE &&
+         entry.backup_lookup_error().empty();
+}
+
+// The last few, and the last successful one of each kind; of backups, also the last that still
+// exists. The latest comes first. The steps are omitted, because they can number thousands.
 Json RenderFinishedOperations(const proto::ClusterStatusResponse& status) {
   std::multimap<int64_t, const proto::OperationStatus*, std::greater<>> entries;
   for (const proto::OperationStatus& entry : status.operations()) {
@@ -59,10 +66,15 @@ Json RenderFinishedOperations(const proto::ClusterStatusResponse& status) {
   }
   Json operations = Json::array();
   std::set<proto::OperationKind> done_kinds;
+  bool has_found_backup = false;
   for (const auto& [time_us, entry] : entries) {
     const bool is_last_of_kind = entry->operation().state() == proto::OPERATION_STATE_DONE &&
                                  done_kinds.insert(entry->operation().spec().kind()).second;
-    if (operations.size() >= kRecentOperationCount && !is_last_of_kind) continue;
+    const bool is_last_found_backup =
+        IsFoundBackup(*entry) && !std::exchange(has_found_backup, true);
+    if (operations.size() >= kRecentOperationCount && !is_last_of_kind && !is_last_found_backup) {
+      continue;
+    }
     operations.emplace_back(RenderOperation(*entry)).erase("steps");
   }
   return operations;
@@ -100,10 +112,9 @@ Json RenderNodes(const ClusterHealth& health) {
         capacity == 0 ? Json() : Json(node.disk().available_byte_count());
     uint64_t entry_count = node.disk().unowned_entry_count();
     for (const auto& report : node.reports()) entry_count += report.quarantined_part_count();
-    // A node that starts without a coordinator has not opened its data directory.
-    const bool is_waiting = node.is_up() && !status.coordinator_error().empty() && capacity == 0 &&
-                            node.reports().empty();
-    entry["quarantined_parts"] = is_waiting ? Json() : Json(entry_count);
+    // A node that is down or starting has reported nothing about its data directory.
+    const bool has_reported = capacity != 0 || !node.reports().empty();
+    entry["quarantined_parts"] = has_reported ? Json(entry_count) : Json();
     entry["coordinator_requests"] = MakeOptionalCount(node.sent_request_count());
   }
   return nodes;

@@ -175,6 +175,9 @@ Task<StatusOr<proto::ClusterStatusResponse>> Router::GetClusterStatus(uint32_t h
   proto::ClusterStatusRequest request;
   request.set_history_seconds(history_seconds);
   auto response = co_await coordinators_.Call(kClusterStatusMethod, request);
+  if (response.ok() && !response->coordinator_error().empty()) {
+    co_await UpdateStatusFromNodes(rpc_, *response);
+  }
   const SharedTopology& topology = topology_ != nullptr ? topology_ : stored_topology_;
   if (response.ok() || !CheckTopology(topology).ok()) co_return response;
   co_return co_await CollectStatusFromNodes(rpc_, topology, response.status());

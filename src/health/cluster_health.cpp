@@ -36,7 +36,7 @@ HealthState GetJoiningState(const ReplicaHealth& replica, bool has_current_topol
 HealthState ComputeReplicaState(const ReplicaHealth& replica, bool has_current_topology) {
   const NodeHealth& node = *replica.node;
   if (node.state != HealthState::kUp) return node.state;
-  if (!node.status->health().disk_error().empty()) return HealthState::kDiskFailed;
+  if (!node.GetDiskFailure().empty()) return HealthState::kDiskFailed;
   if (replica.assignment->state() == proto::REPLICA_STATE_SEEDING) return HealthState::kSeeding;
   if (!IsActive(*replica.assignment)) return HealthState::kLeaving;
   if (replica.report->is_caught_up()) return HealthState::kReady;
@@ -46,14 +46,16 @@ HealthState ComputeReplicaState(const ReplicaHealth& replica, bool has_current_t
 }  // namespace
 
 std::string_view GetStateName(HealthState state) {
-  constexpr std::array kNames = {"up",          "unknown", "down",    "halted",      "unreachable",
-                                 "disk_failed", "seeding", "leaving", "catching_up", "ready"};
+  constexpr std::array kNames = {"up",          "unknown",     "down",        "halted",
+                                 "unreachable", "no_quorum",   "disk_failed", "seeding",
+                                 "leaving",     "catching_up", "ready"};
   static_assert(kNames.size() == size_t(HealthState::kReady) + 1);
   return kNames.at(size_t(state));
 }
 
 HealthState GetMemberState(const proto::EtcdMemberStatus& member) {
   if (member.is_unknown()) return HealthState::kUnknown;
+  if (member.lacks_quorum()) return HealthState::kNoQuorum;
   return member.is_up() ? HealthState::kUp : HealthState::kDown;
 }
 
@@ -164,12 +166,15 @@ ShardHealth ClusterHealth::AssessShard(const proto::Shard& shard) const {
         return replica.report->is_merge_backlog_full() &&
                (has_stalled_merge || replica.report->unmergeable_part_count() > 0);
       });
-  const bool has_stalled_writer =
-      std::ranges::any_of(health.replicas, [](const ReplicaHealth& replica) {
-        return replica.CanHoldNewParts() && replica.report->is_stalled_writer();
-      });
-  health.is_writable = CanAppend() && !health.is_blocked_by_merges && !has_stalled_writer &&
-                       shard.restoring_replica_ids().empty() && HasConnectedQuorum(health.replicas);
+  for (size_t index = 0; index < health.replicas.size(); ++index) {
+    const ReplicaHealth& replica = health.replicas[index];
+    if (replica.CanHoldNewParts() && !replica.report->write_error().empty()) {
+      health.failing_writer_index = index;
+    }
+  }
+  health.is_writable = CanAppend() && !health.is_blocked_by_merges &&
+                       !health.failing_writer_index && shard.restoring_replica_ids().empty() &&
+                       HasConnectedQuorum(health.replicas);
   return health;
 }
 

@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -20,6 +21,7 @@ enum class HealthState : uint8_t {
   kDown,
   kHalted,
   kUnreachable,
+  kNoQuorum,  // Only of an etcd member.
   // Only of a replica, which is never kUp or kUnknown.
   kDiskFailed,
   kSeeding,
@@ -43,6 +45,16 @@ struct NodeHealth {
     return state == HealthState::kUp && report.has_slowness() ? &report.slowness() : nullptr;
   }
 
+  // It is in order, but has no room for new parts.
+  bool LacksResources() const {
+    return status->disk().is_full() || status->health().is_out_of_resources();
+  }
+  // Empty unless its disk has failed.
+  std::string_view GetDiskFailure() const {
+    const proto::HealthReport& report = status->health();
+    return report.is_out_of_resources() ? std::string_view() : report.disk_error();
+  }
+
   const proto::Process* process = nullptr;
   const proto::NodeStatus* status = &proto::NodeStatus::default_instance();
   HealthState state = HealthState::kDown;
@@ -62,9 +74,7 @@ struct CoordinatorHealth {
 
 struct ReplicaHealth {
   const std::string& GetNodeName() const { return node->process->name(); }
-  bool CanHoldNewParts() const {
-    return state == HealthState::kReady && !node->status->disk().is_full();
-  }
+  bool CanHoldNewParts() const { return state == HealthState::kReady && !node->LacksResources(); }
 
   const proto::ReplicaAssignment* assignment = nullptr;
   const NodeHealth* node = nullptr;
@@ -77,6 +87,8 @@ struct ShardHealth {
   std::vector<ReplicaHealth> replicas;
   // The merge backlog is full because merges fail or stall. Overload alone fills it only briefly.
   bool is_blocked_by_merges = false;
+  // The replica that should commit, if its writes fail and no other takes over.
+  std::optional<size_t> failing_writer_index;
   bool is_writable = false;
 };
 

@@ -19,7 +19,7 @@ enum class LinkState : uint8_t { kUp, kUnconfirmed, kDown };
 // Refers to the reports, which must outlive it.
 class LinkTable {
  public:
-  // The links of a node without a report count as up, because release 1 sends none.
+  // The links of a node without a report count as up. A status without a coordinator has none.
   void AddReport(NodeId node_id, const proto::HealthReport& report);
 
   LinkState GetState(NodeId caller_id, const proto::Process& callee) const;

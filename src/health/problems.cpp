@@ -57,8 +57,7 @@ struct ShardGroup {
         down_names.insert(replica.GetNodeName());
       } else if (replica.state == HealthState::kCatchingUp) {
         starting_names.insert(replica.GetNodeName());
-      } else if (replica.state <= HealthState::kDiskFailed ||
-                 replica.node->status->disk().is_full()) {
+      } else if (replica.state <= HealthState::kDiskFailed || replica.node->LacksResources()) {
         failed_names.insert(replica.GetNodeName());
       }
     }
@@ -97,7 +96,8 @@ void AddShardProblems(const ClusterHealth& health, ProblemList& problems) {
   ShardGroup unconfirmed;
   bool can_recover = true;  // A restore needs two holders for each commit.
   ShardGroup unwritable;
-  ShardGroup stalled;
+  ShardGroup failing;
+  std::string write_error;  // Of the first shard in failing.
   ShardGroup incomplete;
   ShardGroup unmergeable;
   for (const ShardHealth& shard : health.GetShards()) {
@@ -110,7 +110,14 @@ void AddShardProblems(const ClusterHealth& health, ProblemList& problems) {
                               replica.node->status->is_up();
                      }) > 1;
     } else if (!shard.is_writable && !shard.is_blocked_by_merges && health.CanAppend()) {
-      (health.HasConnectedQuorum(shard.replicas) ? stalled : unwritable).AddShard(shard);
+      const bool is_failing =
+          shard.failing_writer_index && health.HasConnectedQuorum(shard.replicas);
+      (is_failing ? failing : unwritable).AddShard(shard);
+      if (is_failing && write_error.empty()) {
+        const ReplicaHealth& writer = shard.replicas[*shard.failing_writer_index];
+        write_error = fmt::format("no replica takes over from the writer {}, on which {}",
+                                  writer.GetNodeName(), writer.report->write_error());
+      }
     }
     if (std::ranges::any_of(shard.replicas, [](const ReplicaHealth& replica) {
           return !replica.report->unavailable_parts().empty();
@@ -159,9 +166,8 @@ void AddShardProblems(const ClusterHealth& health, ProblemList& problems) {
   };
   add_unwritable(unwritable, "no two replicas are ready, have disk space and reach each other",
                  kNetworkRemedy);
-  add_unwritable(
-      stalled, "the writer's check for duplicates has stalled, and no other replica can take over",
-      "Check the disks of the replicas for hung reads.");
+  add_unwritable(failing, write_error,
+                 "Check the logs of the replicas, and their disks for hung reads.");
   if (!incomplete.ids.empty()) {
     problems.push_back(
         {"parts_unavailable", Severity::kOutage,
@@ -251,15 +257,21 @@ constexpr NodeFault kNodeFaults[] = {
     {"disk_failed", "has a failed disk", "have a failed disk",
      "Repair the disk, or run `waybill node replace`.",
      [](const ClusterHealth&, const NodeHealth& node) -> std::string_view {
-       return node.status->health().disk_error();
+       return node.GetDiskFailure();
      }},
     {"disk_unreliable", "has an unreliable disk", "have an unreliable disk",
      "Repair the disk, or run `waybill node replace`.",
      [](const ClusterHealth&, const NodeHealth& node) -> std::string_view {
        const proto::HealthReport& report = node.status->health();
-       return node.status->is_up() && report.is_disk_unreliable() && report.disk_error().empty()
-                  ? "a read of a part file hangs, or it has just failed repeatedly; see its log"
-                  : "";
+       if (!report.is_disk_unreliable() || !node.GetDiskFailure().empty()) return "";
+       if (report.unreliable_disk_cause().empty()) return "see its log";
+       return report.unreliable_disk_cause();
+     }},
+    {"resources_exhausted", "cannot create files", "cannot create files",
+     "Free inodes or quota on its file system, or raise the limit that the error names.",
+     [](const ClusterHealth&, const NodeHealth& node) {
+       const proto::HealthReport& report = node.status->health();
+       return report.is_out_of_resources() ? report.disk_error() : std::string_view();
      }},
     {"disk_full", "has a full disk", "have a full disk",
      "Free some space, grow the file system, or move a replica away.",
@@ -327,13 +339,24 @@ void AddEtcdProblems(const ClusterHealth& health, ProblemList& problems) {
     if (!member.name().empty()) voter_names.push_back(member.name());
   }
   // Without a quorum, a member that runs cannot commit either.
-  if (voter_names.size() == 2 && !down_names.empty() && !health.CanAppend()) {
+  if (voter_names.size() == 2 && (!down_names.empty() || !names[HealthState::kNoQuorum].empty()) &&
+      !health.CanAppend()) {
     problems.push_back(
         {"etcd_member_down", Severity::kDegraded, "etcd has no quorum",
          "It has only two voters, so the quorum needs both, and --force-start cannot form one.",
          fmt::format("Start the etcd members {} and {}. If one cannot return, start three members "
                      "with empty directories and run `waybill recover`.",
                      voter_names[0], voter_names[1])});
+  } else if (const NameList& running_names = names[HealthState::kNoQuorum];
+             !running_names.empty()) {
+    problems.push_back(
+        {"etcd_member_down", Severity::kDegraded, "etcd has no quorum",
+         fmt::format("Running, but unable to commit: {}.", FormatNames(running_names)),
+         down_names.empty()
+             ? "Check the disks of the etcd members, and the network between them."
+             : fmt::format("Start those of the etcd members {} that do not run. If most members "
+                           "run, check their disks and their network.",
+                           FormatNames(down_names))});
   } else if (members.size() > 1 && std::ssize(down_names) == members.size()) {
     problems.push_back({"etcd_member_down", Severity::kDegraded, "etcd has no quorum", "",
                         fmt::format("Start those of the etcd members {} that do not run. If most "

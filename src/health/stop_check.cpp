@@ -64,6 +64,7 @@ bool AffectsShard(const StopRequest& request, const ShardHealth& shard) {
 // For example "is catching up".
 std::string DescribeState(HealthState state) {
   if (state == HealthState::kDiskFailed) return "has a failed disk";
+  if (state == HealthState::kNoQuorum) return "has no quorum";
   if (state == HealthState::kUnknown) return "is in an unknown state";
   if (state == HealthState::kCatchingUp) return "is catching up";
   return fmt::format("is {}", GetStateName(state));
@@ -75,7 +76,16 @@ std::string FindReplicaDefect(const ReplicaHealth& replica) {
   if (replica.report->missing_part_count() > 0) return "lacks parts";
   // Each merge needs both remaining replicas, and a full merge backlog stops the writes.
   if (replica.report->has_stalled_merge()) return "has a stalled merge";
-  if (replica.node->status->health().is_disk_unreliable()) return "has an unreliable disk";
+  const proto::HealthReport& health = replica.node->status->health();
+  if (health.is_out_of_resources())
+    return fmt::format("cannot create files ({})", health.disk_error());
+  if (health.is_disk_unreliable()) {
+    const std::string& cause = health.unreliable_disk_cause();
+    return "has an unreliable disk" + (cause.empty() ? "" : fmt::format(" ({})", cause));
+  }
+  if (!replica.report->write_error().empty()) {
+    return fmt::format("cannot commit ({})", replica.report->write_error());
+  }
   return replica.CanHoldNewParts() ? "" : "has a full disk";
 }
 
@@ -238,6 +248,16 @@ std::vector<const proto::Process*> ListRequiredProcesses(const ClusterHealth& he
   std::ranges::sort(processes, {}, &proto::Process::id);
   processes.erase(std::unique(processes.begin(), processes.end()), processes.end());
   return processes;
+}
+
+std::vector<std::string> ListRequiredEtcdEndpoints(const proto::ClusterStatusResponse& status,
+                                                   const StopRequest& request) {
+  std::vector<std::string> endpoints;
+  if (!SelectsEtcdMember(request, status)) return endpoints;
+  for (const proto::EtcdMemberStatus& member : status.etcd_members()) {
+    if (!IsSelected(request, status.topology(), member)) endpoints.push_back(member.endpoint());
+  }
+  return endpoints;
 }
 
 std::vector<std::string> ListStopObstacles(const ClusterHealth& health,

@@ -15,6 +15,8 @@ struct StopRequest {
   std::vector<std::string> names;
   // Each selects its nodes, its coordinators and their etcd members.
   std::vector<std::string> racks;
+  // No link between the processes can be cut, so the slow check of etcd's links is omitted.
+  bool is_single_machine = false;
 };
 
 // Fails with kNotFound if a name or a rack selects nothing, and kInvalidArgument if there is none.
@@ -22,6 +24,9 @@ Status CheckStopRequest(const proto::ClusterStatusResponse& status, const StopRe
 // The remaining nodes and coordinators on which ListStopObstacles may rely.
 std::vector<const proto::Process*> ListRequiredProcesses(const ClusterHealth& health,
                                                          const StopRequest& request);
+// The remaining etcd members. Empty if request selects none.
+std::vector<std::string> ListRequiredEtcdEndpoints(const proto::ClusterStatusResponse& status,
+                                                   const StopRequest& request);
 // Why the stop would end writes. Empty if it would not.
 std::vector<std::string> ListStopObstacles(const ClusterHealth& health, const StopRequest& request);
 

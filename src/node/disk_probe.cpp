@@ -2,12 +2,13 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 #include <memory>
 #include <utility>
 
 #include "common/hash.h"
 #include "common/log.h"
-#include "runtime/pending_reads.h"
+#include "runtime/pending_disk_calls.h"
 #include "storage/file_operations.h"
 #include "storage/layout.h"
 
@@ -17,6 +18,8 @@ namespace {
 constexpr Duration kProbeInterval = 1s;
 // The timeout is counted in intervals, so that a pause of this process uses up only one.
 constexpr int kTimeoutIntervalCount = 5;
+constexpr Duration kCheckTimeout = 3s;
+constexpr Duration kCheckPollInterval = 2ms;
 // The probation lasts as long as the failure, within these limits. A failure that follows within
 // twice that time is a recurrence.
 constexpr Duration kMinProbationTime = 30s;
@@ -45,87 +48,120 @@ Status ProbeDisk(FileSystem& file_system, const std::string& path, ProbeFile& fi
   return OkStatus();
 }
 
-// Only its duration counts. The file may have been merged away, and a damaged one is replaced.
 Status ProbePartFile(FileSystem& file_system, const std::string& path, uint64_t seed) {
   if (path.empty()) return OkStatus();
-  const auto file = file_system.OpenFile(path, OpenMode::kReadDirect);
-  if (!file.ok()) return OkStatus();
-  const uint64_t size = std::max<uint64_t>((*file)->GetSize().value_or(0), 1);
+  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kReadDirect));
+  ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
   std::array<char, 1> byte{};
-  for (const uint64_t offset : {uint64_t{0}, ComputeChecksum(path, seed) % size}) {
-    (*file)->ReadAt(offset, byte, ReadMode::kBlocking).IgnoreError();
-  }
-  return OkStatus();
+  RETURN_IF_ERROR(file->ReadAt(0, byte, ReadMode::kBlocking));
+  return file->ReadAt(ComputeChecksum(path, seed) % std::max<uint64_t>(size, 1), byte,
+                      ReadMode::kBlocking);
 }
 
-Status MakeProbeTimeoutError(std::string_view description) {
+Status MakeTimeoutError(std::string_view description,
+                        Duration timeout = kTimeoutIntervalCount * kProbeInterval) {
   return MakeError(StatusCode::kDeadlineExceeded, "{} has not finished after {} s", description,
-                   kTimeoutIntervalCount * kProbeInterval / 1s);
+                   timeout / 1s);
 }
 
 }  // namespace
 
-DiskProbe::DiskProbe(Runtime& runtime, const std::string& data_directory,
+DiskProbe::DiskProbe(Runtime& runtime, std::string data_directory,
                      std::function<std::string()> select_part_file)
-    : runtime_(runtime) {
-  tasks_.Spawn(RunWriteProbes(JoinPath(JoinPath(data_directory, kStagingDirectoryName), "probe")));
-  tasks_.Spawn(RunPartReadProbes(JoinPath(data_directory, kPartsDirectoryName),
-                                 std::move(select_part_file)));
+    : runtime_(runtime), data_directory_(std::move(data_directory)) {
+  tasks_.Spawn(RunWriteProbes());
+  tasks_.Spawn(RunPartReadProbes(std::move(select_part_file)));
+  tasks_.Spawn(MonitorPendingCalls());
 }
 
 bool DiskProbe::IsUnreliable() const {
-  if (!part_read_result_.ok()) return true;
+  if (!pending_call_result_.ok()) return true;
   return is_recurrence_ &&
          (IsFailing() || runtime_.clock.GetTime() < recovery_time_ + probation_time_);
 }
 
-Task<> DiskProbe::RunWriteProbes(std::string path) {
-  const std::function<Status()> probe = [&file_system = runtime_.file_system, path,
-                                         file = std::make_shared<ProbeFile>()] {
+void DiskProbe::FillReport(bool is_full, proto::HealthReport& report) const {
+  if (!is_full) {
+    report.mutable_disk_error()->assign(GetMessage(write_result_));
+    report.set_is_out_of_resources(absl::IsResourceExhausted(write_result_));
+  }
+  if (!IsUnreliable()) return;
+  report.set_is_disk_unreliable(true);
+  report.mutable_unreliable_disk_cause()->assign(pending_call_result_.ok()
+                                                     ? "it has just failed repeatedly; see its log"
+                                                     : GetMessage(pending_call_result_));
+}
+
+Task<Status> DiskProbe::CheckNow() {
+  const TimePoint deadline = runtime_.clock.GetTime() + kCheckTimeout;
+  const uint64_t call_id = GetLastDiskCallId();
+  const uint64_t write_count = write_probe_.requested_count = write_probe_.started_count + 1;
+  const uint64_t read_count = read_probe_.requested_count = read_probe_.started_count + 1;
+  round_requested_.NotifyAll();
+  while (write_probe_.finished_count < write_count || read_probe_.finished_count < read_count ||
+         !DescribePendingDiskCall(data_directory_, call_id).empty()) {
+    if (runtime_.clock.GetTime() >= deadline) {
+      const std::string call = DescribePendingDiskCall(data_directory_, UINT64_MAX);
+      co_return MakeTimeoutError(call.empty() ? "a probe of the disk" : call, kCheckTimeout);
+    }
+    co_await SleepFor(runtime_.clock, kCheckPollInterval);
+  }
+  co_return write_result_;
+}
+
+Task<> DiskProbe::WaitForNextRound(Probe& probe) {
+  probe.finished_count = probe.started_count;
+  co_await round_requested_.WaitUntil(runtime_.clock, runtime_.clock.GetTime() + kProbeInterval,
+                                      [&] { return probe.requested_count > probe.started_count; });
+  ++probe.started_count;
+}
+
+// Both probes use Lane::kSync: in the lanes for reads, load alone could exceed the timeouts.
+Task<> DiskProbe::RunWriteProbes() {
+  const std::string path = JoinPath(JoinPath(data_directory_, kStagingDirectoryName), "probe");
+  const auto probe = [&file_system = runtime_.file_system, path,
+                      file = std::make_shared<ProbeFile>()] {
     return ProbeDisk(file_system, path, *file);
   };
   while (true) {
-    co_await SleepFor(runtime_.clock, kProbeInterval);
-    co_await RunProbe(probe, "a write and read of " + path, write_result_);
+    co_await WaitForNextRound(write_probe_);
+    TaskScope timeout;
+    timeout.Spawn(ReportWriteTimeout(path));
+    Status result = co_await RunOnWorker(runtime_.workers, Lane::kSync, probe);
+    // A probe that has timed out is no evidence of a working disk.
+    if (!timeout.IsEmpty() || !result.ok()) SetResult(std::move(result), write_result_);
   }
 }
 
-Task<> DiskProbe::RunPartReadProbes(std::string parts_directory,
-                                    std::function<std::string()> select_part_file) {
-  std::optional<PendingRead> oldest_read;
-  int pending_interval_count = 0;
-  for (uint64_t probe_index = 0;; ++probe_index) {
-    co_await SleepFor(runtime_.clock, kProbeInterval);
-    // The samples may never reach the block at which a request, a merge or the scrub hangs.
-    const auto previous_read = std::exchange(oldest_read, FindOldestPendingRead(parts_directory));
-    pending_interval_count =
-        oldest_read && oldest_read == previous_read ? pending_interval_count + 1 : 0;
-    if (oldest_read && pending_interval_count >= kTimeoutIntervalCount) {
-      SetResult(MakeProbeTimeoutError("a read of " + oldest_read->path), part_read_result_);
-      continue;
-    }
-    const std::string path = select_part_file();
-    co_await RunProbe(
-        std::bind_front(ProbePartFile, std::ref(runtime_.file_system), path, probe_index),
-        "a read of " + path, part_read_result_);
-  }
-}
-
-Task<> DiskProbe::RunProbe(std::function<Status()> probe, std::string description,
-                           Status& last_result) {
-  TaskScope timeout;
-  timeout.Spawn(ReportTimeout(std::move(description), last_result));
-  // In the lanes for reads, load alone could exceed the timeout.
-  Status result = co_await RunOnWorker(runtime_.workers, Lane::kSync, std::move(probe));
-  // A probe that has timed out is no evidence of a working disk.
-  if (!timeout.IsEmpty() || !result.ok()) SetResult(std::move(result), last_result);
-}
-
-Task<> DiskProbe::ReportTimeout(std::string description, Status& last_result) {
+Task<> DiskProbe::ReportWriteTimeout(std::string path) {
   for (int count = 0; count < kTimeoutIntervalCount; ++count) {
     co_await SleepFor(runtime_.clock, kProbeInterval);
   }
-  SetResult(MakeProbeTimeoutError(description), last_result);
+  SetResult(MakeTimeoutError("a write and read of " + path), write_result_);
+}
+
+Task<> DiskProbe::RunPartReadProbes(std::function<std::string()> select_part_file) {
+  while (true) {
+    co_await WaitForNextRound(read_probe_);
+    auto probe = [&file_system = runtime_.file_system, path = select_part_file(),
+                  seed = read_probe_.started_count] {
+      return ProbePartFile(file_system, path, seed);
+    };
+    // Only its duration counts. The file may have been merged away, and a damaged one is replaced.
+    (co_await RunOnWorker(runtime_.workers, Lane::kSync, std::move(probe))).IgnoreError();
+  }
+}
+
+Task<> DiskProbe::MonitorPendingCalls() {
+  // The last call that had started before each of the recent intervals, oldest first.
+  std::deque<uint64_t> call_ids(kTimeoutIntervalCount - 1, 0);
+  while (true) {
+    call_ids.push_back(GetLastDiskCallId());
+    co_await SleepFor(runtime_.clock, kProbeInterval);
+    const std::string call = DescribePendingDiskCall(data_directory_, call_ids.front());
+    call_ids.pop_front();
+    SetResult(call.empty() ? OkStatus() : MakeTimeoutError(call), pending_call_result_);
+  }
 }
 
 void DiskProbe::SetResult(Status result, Status& last_result) {
@@ -146,7 +182,7 @@ void DiskProbe::SetResult(Status result, Status& last_result) {
 
 // A lack of space or descriptors is no fault of the disk.
 bool DiskProbe::IsFailing() const {
-  return !part_read_result_.ok() ||
+  return !pending_call_result_.ok() ||
          (!write_result_.ok() && !absl::IsResourceExhausted(write_result_));
 }
 

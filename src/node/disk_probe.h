@@ -3,37 +3,53 @@
 #include <functional>
 #include <string>
 
+#include "proto/health.pb.h"
 #include "runtime/runtime.h"
+#include "runtime/signal.h"
 
 namespace waybill {
 
-// Creates a file, and syncs and reads a block, in the data directory once a second. So a disk that
-// is read-only, unreadable or hung is noticed without any request from a client. It also reads
-// the first and a pseudorandom block of a part file each second, because a writer may not read one
-// until it has to merge, and it times the other threads' reads of part files.
+// Judges the disk by the age of the pending calls in the data directory, whoever has made them. An
+// idle node makes none, so once a second it also creates a file, syncs and reads a block, and reads
+// the first and a pseudorandom block of a part file.
 class DiskProbe {
  public:
   // select_part_file returns the path of the next part file to read, or an empty string.
-  DiskProbe(Runtime& runtime, const std::string& data_directory,
+  DiskProbe(Runtime& runtime, std::string data_directory,
             std::function<std::string()> select_part_file);
 
   // Why the disk cannot store a part, or OK.
   const Status& GetWriteResult() const { return write_result_; }
-  // Whether a read of a part file hangs, or the disk is on probation after repeated failures.
+  // Whether a call hangs, or the disk is on probation after repeated failures.
   bool IsUnreliable() const;
+  // Omits GetWriteResult if is_full, which explains it.
+  void FillReport(bool is_full, proto::HealthReport& report) const;
+  // Succeeds once both probes have run again and each call that was pending has ended. So it also
+  // finds a hang that is too recent for the report.
+  Task<Status> CheckNow();
 
  private:
-  Task<> RunWriteProbes(std::string path);
-  Task<> RunPartReadProbes(std::string parts_directory,
-                           std::function<std::string()> select_part_file);
-  Task<> RunProbe(std::function<Status()> probe, std::string description, Status& last_result);
-  Task<> ReportTimeout(std::string description, Status& last_result);
+  struct Probe {
+    uint64_t started_count = 0;
+    uint64_t finished_count = 0;
+    uint64_t requested_count = 0;
+  };
+
+  Task<> RunWriteProbes();
+  Task<> RunPartReadProbes(std::function<std::string()> select_part_file);
+  Task<> MonitorPendingCalls();
+  Task<> WaitForNextRound(Probe& probe);
+  Task<> ReportWriteTimeout(std::string path);
   void SetResult(Status result, Status& last_result);
   bool IsFailing() const;
 
   Runtime& runtime_;
+  const std::string data_directory_;
+  Probe write_probe_;
+  Probe read_probe_;
+  Signal round_requested_;
   Status write_result_;
-  Status part_read_result_;
+  Status pending_call_result_;
   // These four describe the latest failure.
   TimePoint failure_time_;
   TimePoint recovery_time_ = TimePoint::min();

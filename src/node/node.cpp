@@ -183,8 +183,12 @@ class Node::Implementation {
   }
 
   Task<StatusOr<proto::CheckNodeResponse>> HandleCheckNode(proto::CheckNodeRequest request) {
-    if (!link_monitor_) co_return absl::UnavailableError("this node is starting");
-    co_return co_await link_monitor_->CheckLinks(std::move(request));
+    if (!disk_probe_) co_return absl::UnavailableError("this node is starting");
+    Task<Status> disk_check = disk_probe_->CheckNow();
+    proto::CheckNodeResponse response = co_await link_monitor_->CheckLinks(std::move(request));
+    const Status disk_status = co_await disk_check;
+    response.mutable_disk_error()->assign(GetMessage(disk_status));
+    co_return response;
   }
 
   Task<> RunStartUp() {
@@ -310,10 +314,7 @@ class Node::Implementation {
     proto::HealthReport& health = *heartbeat.mutable_health();
     link_monitor_->FillReport(health);
     context_->slowness->FillReport(health);
-    if (!heartbeat.disk().is_full()) {
-      health.mutable_disk_error()->assign(GetMessage(disk_probe_->GetWriteResult()));
-    }
-    health.set_is_disk_unreliable(disk_probe_->IsUnreliable());
+    disk_probe_->FillReport(heartbeat.disk().is_full(), health);
     context_->is_disk_failed = !health.disk_error().empty();
     context_->is_disk_hung = absl::IsDeadlineExceeded(disk_probe_->GetWriteResult());
     if (!replicas_.GetCoordinatorError().ok()) {

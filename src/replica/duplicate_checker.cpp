@@ -23,8 +23,6 @@ constexpr size_t kMaxWaitingBackfillBytes = 8 * kMiB;
 // A job that finishes no step in one such interval has stalled. Two fit in a gateway's retry
 // window.
 constexpr Duration kProgressCheckInterval = 300ms;
-// After this many stalled intervals in a row, the job's request has failed.
-constexpr int kMinOutageIntervalCount = 16;
 
 // Whether more rows have to be read than a live feed's late events and false positives explain.
 // Beside a backfill, recent rows also become candidates unprobed, so their age counts too.
@@ -155,16 +153,11 @@ Task<> DuplicateChecker::RunJob(JobQueue& queue, std::shared_ptr<Job> job,
 
 // A writer whose reads hang still answers probes and heartbeats, so only it can notice the stall.
 Task<> DuplicateChecker::MonitorJob(JobQueue& queue, Job& job) {
-  for (int stalled_interval_count = 0;;) {
+  while (true) {
     const size_t previous_count = job.step_count;
     co_await SleepFor(context_.runtime.clock, kProgressCheckInterval);
-    stalled_interval_count = job.step_count == previous_count ? stalled_interval_count + 1 : 0;
-    if (stalled_interval_count == 0) continue;
+    if (job.step_count != previous_count) continue;
     peers_.MarkDegraded("a duplicate check has stalled");
-    if (stalled_interval_count >= kMinOutageIntervalCount &&
-        peers_.ChooseWriter() == context_.node_id) {
-      state_.ReportWriterStallUntil(context_.GetTime() + 2 * kProgressCheckInterval);
-    }
     if (const Status status = CheckWriterRole(); !status.ok()) job.result.SetValue(status);
     queue.jobs_changed.NotifyAll();
   }

@@ -298,7 +298,7 @@ void ShardState::FillReport(proto::ReplicaReport* report) const {
   report->set_has_restored_quarantine(is_restoring_ && has_restored_quarantine_);
   report->set_quarantined_part_count(context_.store.CountQuarantinedParts(shard_id_));
   report->set_has_stalled_merge(context_.GetTime() < merge_stall_end_time_);
-  report->set_is_stalled_writer(context_.GetTime() < writer_stall_end_time_);
+  if (!write_error_.ok()) report->mutable_write_error()->assign(GetMessage(write_error_));
   uint64_t missing_part_count = unreadable_part_count_;
   uint64_t missing_byte_count = 0;
   for (const auto& element : incomplete_parts_by_version_) {

@@ -174,7 +174,7 @@ class ShardState {
   // Whether writes must be refused until insert parts have been merged.
   bool IsMergeBacklogFull() const;
   void ReportMergeStallUntil(TimePoint time) { merge_stall_end_time_ = time; }
-  void ReportWriterStallUntil(TimePoint time) { writer_stall_end_time_ = time; }
+  void SetWriteError(Status error) { write_error_ = std::move(error); }
   void SetUnmergeablePartCount(uint64_t count) { unmergeable_part_count_ = count; }
   // The stored parts that can be neither read nor replaced. The report counts them as missing.
   void SetUnreadablePartCount(uint64_t count) { unreadable_part_count_ = count; }
@@ -229,7 +229,7 @@ class ShardState {
   uint64_t unmergeable_part_count_ = 0;
   uint64_t unreadable_part_count_ = 0;
   TimePoint merge_stall_end_time_ = TimePoint::min();
-  TimePoint writer_stall_end_time_ = TimePoint::min();
+  Status write_error_;
   bool is_restoring_;
   uint64_t unrestored_entry_count_ = 0;
   uint64_t restored_row_count_ = 0;

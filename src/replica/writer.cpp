@@ -93,6 +93,7 @@ Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest req
   if (response.ok() && !has_backlog) {
     response->set_service_time_us((context_.GetTime() - *admission) / 1us);
   }
+  monitor_.RecordResult(response.status());
   admission_times_.erase(admission);
   admitted_bytes_ -= byte_count;
   large_request_bytes_ -= large_byte_count;

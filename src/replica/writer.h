@@ -3,6 +3,7 @@
 #include <list>
 
 #include "replica/group_committer.h"
+#include "replica/write_monitor.h"
 
 namespace waybill {
 
@@ -12,7 +13,10 @@ class Writer {
   Writer(NodeContext& context, ShardState& state, CoordinatorSession& session, PeerGroup& peers,
          Reconciler& reconciler);
 
-  void Start() { committer_.Start(); }
+  void Start() {
+    committer_.Start();
+    monitor_.Start();
+  }
 
   GroupCommitter& GetCommitter() { return committer_; }
   size_t GetAdmittedBytes() const { return admitted_bytes_; }
@@ -40,6 +44,7 @@ class Writer {
   size_t admitted_bytes_ = 0;
   size_t large_request_bytes_ = 0;        // Part of admitted_bytes_.
   std::list<TimePoint> admission_times_;  // Of the requests in progress, oldest first.
+  WriteMonitor monitor_{context_, state_, peers_, admission_times_};
   TaskScope tasks_;
 };
 

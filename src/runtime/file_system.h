@@ -68,6 +68,8 @@ class File {
   virtual bool HasWriter() const { return false; }
   // For WorkerPool::TryWriteDurably. -1 if the file is not one of the operating system.
   virtual int GetDescriptor() const { return -1; }
+  // The path that was opened. Empty unless the file has a descriptor.
+  virtual std::string_view GetPath() const { return {}; }
 };
 
 struct DirectoryEntry {

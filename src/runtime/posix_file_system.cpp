@@ -19,7 +19,7 @@
 
 #include "common/bytes.h"
 #include "runtime/file_descriptor.h"
-#include "runtime/pending_reads.h"
+#include "runtime/pending_disk_calls.h"
 #include "runtime/read_priority.h"
 #include "runtime/slow_reads.h"
 
@@ -50,13 +50,23 @@ StatusCode ClassifySystemError(int error) {
   }
 }
 
+// Whether the file system of the directory that contains path limits its inodes and has none left.
+bool LacksInodes(std::string_view path) {
+  struct statvfs attributes{};
+  const std::filesystem::path directory = std::filesystem::path(path).parent_path() / ".";
+  return statvfs(directory.c_str(), &attributes) == 0 && attributes.f_files > 0 &&
+         attributes.f_favail == 0;
+}
+
 // Describes errno, which the failed system call has just set.
 Status MakeSystemError(std::string_view operation, std::string_view path, int error = errno) {
-  return MakeError(ClassifySystemError(error), "cannot {} {}: {}", operation, path,
-                   std::generic_category().message(error));
+  return MakeError(ClassifySystemError(error), "cannot {} {}: {}{}", operation, path,
+                   std::generic_category().message(error),
+                   error == ENOSPC && LacksInodes(path) ? " (no inode is free)" : "");
 }
 
 StatusOr<FileDescriptor> OpenDescriptor(const std::string& path, int flags) {
+  const PendingDiskCall call("opening", path);
   const int number = TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, 0640));
   if (number < 0) return MakeSystemError("open", path);
   return FileDescriptor(number);
@@ -87,6 +97,7 @@ class BufferedFile : public File {
 
   Status WriteAt(uint64_t offset, std::string_view bytes) override {
     while (!bytes.empty()) {
+      const PendingDiskCall call("write", path_);
       const ssize_t size =
           TEMP_FAILURE_RETRY(pwrite(descriptor_.Get(), bytes.data(), bytes.size(), off_t(offset)));
       if (size < 0) return MakeSystemError("write", path_);
@@ -119,12 +130,14 @@ class BufferedFile : public File {
   bool HasWriter() const override { return !TryLease(descriptor_, F_RDLCK) && errno == EAGAIN; }
 
   int GetDescriptor() const override { return descriptor_.Get(); }
+  std::string_view GetPath() const override { return path_; }
 
   void ReserveSpace(uint64_t byte_count) override {
     std::ignore = fallocate(descriptor_.Get(), FALLOC_FL_KEEP_SIZE, 0, off_t(byte_count));
   }
 
   Status SyncData() override {
+    const PendingDiskCall call("sync", path_);
     if (fdatasync(descriptor_.Get()) != 0) return MakeSystemError("sync", path_);
     return OkStatus();
   }
@@ -138,10 +151,10 @@ class BufferedFile : public File {
  protected:
   // May read less than output holds.
   StatusOr<size_t> ReadOnce(uint64_t offset, std::span<char> output, ReadMode mode) const {
-    std::optional<PendingReadScope> pending_read;
+    std::optional<PendingDiskCall> call;
     if (mode == ReadMode::kBlocking) {
       internal::ReadPriority::WaitForUrgentJobs();
-      pending_read.emplace(path_);
+      call.emplace("read", path_);
     }
     const iovec buffer{output.data(), output.size()};
     const int flags = mode == ReadMode::kCachedOnly ? RWF_NOWAIT : 0;
@@ -165,7 +178,6 @@ class BufferedFile : public File {
                      end_offset, size);
   }
 
-  const std::string& GetPath() const { return path_; }
   int GetDescriptorNumber() const { return descriptor_.Get(); }
 
  private:
@@ -193,6 +205,7 @@ class SequentialFile final : public BufferedFile {
  private:
   // First waits for the previous request. A later sync would not repeat an error from that.
   Status StartWriteback(uint64_t end_offset) {
+    const PendingDiskCall call("write", GetPath());
     if (sync_file_range(GetDescriptorNumber(), 0, off_t(end_offset),
                         SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) == 0) {
       return OkStatus();
@@ -322,12 +335,14 @@ StatusOr<std::unique_ptr<File>> PosixFileSystem::OpenFile(const std::string& pat
 }
 
 Status PosixFileSystem::RenameFile(const std::string& source_path, const std::string& target_path) {
+  const PendingDiskCall call("renaming", source_path);
   if (rename(source_path.c_str(), target_path.c_str()) == 0) return OkStatus();
   const int error = errno;
   return MakeSystemError("rename", fmt::format("{} to {}", source_path, target_path), error);
 }
 
 Status PosixFileSystem::RemoveFile(const std::string& path) {
+  const PendingDiskCall call("removal", path);
   return unlink(path.c_str()) == 0 ? OkStatus() : MakeSystemError("remove", path);
 }
 
@@ -408,6 +423,7 @@ StatusOr<std::vector<DirectoryEntry>> PosixFileSystem::ListDirectoryWithErrors(
 
 Status PosixFileSystem::SyncDirectory(const std::string& path) {
   ASSIGN_OR_RETURN(const FileDescriptor directory, OpenDescriptor(path, O_DIRECTORY));
+  const PendingDiskCall call("sync", path);
   return fsync(directory.Get()) == 0 ? OkStatus() : MakeSystemError("sync", path);
 }
 

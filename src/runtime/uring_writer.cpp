@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "common/log.h"
+#include "runtime/pending_disk_calls.h"
 #include "runtime/signal.h"
 
 namespace waybill::internal {
@@ -34,10 +35,12 @@ DurableWriteResult ClassifyResult(int result, size_t expected_size) {
 struct UringWriter::Write {
   Write(std::shared_ptr<File> file, std::string_view bytes)
       : file(std::move(file)),
+        pending_call("write", this->file->GetPath()),
         buffer(static_cast<char*>(std::aligned_alloc(kDiskBlockSize, bytes.size()))),
         size(bytes.copy(buffer.get(), bytes.size())) {}
 
   std::shared_ptr<File> file;  // The kernel may look its descriptor up after the submission.
+  PendingDiskCall pending_call;
   std::unique_ptr<char, decltype([](char* memory) { std::free(memory); })> buffer;
   size_t size;
   Future<DurableWriteResult> result;

@@ -10,6 +10,7 @@ from harness.cluster import reserve_cluster
 from harness.commands import BINARY_PATH, run_tool
 from harness.events import make_batch
 from harness.health import (
+    get_problems,
     get_stop_refusal,
     read_arguments,
     start_with_flags,
@@ -130,6 +131,32 @@ def test_blocked_connections(isolated_cluster):
         problem = wait_for_problems(cluster, "link_down")["link_down"]
         assert f"{name} cannot reach the etcd member" in problem["detail"]
     cluster.wait_until_healthy()
+
+
+@pytest.mark.skipif(find_skip_reason() is not None, reason=str(find_skip_reason()))
+def test_lack_of_inodes_is_no_failed_disk(tmp_path):
+    with contextlib.ExitStack() as stack:
+        cluster = stack.enter_context(reserve_cluster(tmp_path / "cluster"))
+        mount_point = cluster.directory / "node-1"
+        stack.enter_context(mount_file_system(mount_point, 100 * MIB, "-N", 256))
+        stack.callback(lambda: cluster.exists() and cluster.run_command("local", "down"))
+        cluster.bring_up("--shards", 1)
+        paths = []
+
+        def take_inodes():
+            with contextlib.suppress(OSError):
+                while True:
+                    (path := mount_point / f"other-{len(paths)}").touch()
+                    paths.append(path)
+            problems = get_problems(cluster)
+            assert "disk_failed" not in problems
+            return problems.get("resources_exhausted")
+
+        assert "no inode is free" in wait_until(take_inodes, "the problem")["detail"]
+        assert "node-1 cannot create files" in get_stop_refusal(cluster, "node-2")
+        for path in paths:
+            path.unlink()
+        cluster.wait_until_healthy()
 
 
 @pytest.mark.skipif(find_skip_reason() is not None, reason=str(find_skip_reason()))

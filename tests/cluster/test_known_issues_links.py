@@ -4,7 +4,6 @@ import time
 
 from harness.etcd import EtcdMembers
 from harness.events import make_batch
-from harness.health import wait_until_safe_to_stop
 from harness.known_issues import mark_known_issue
 from harness.network import start_isolated_cluster
 from harness.waiting import wait_until
@@ -23,16 +22,6 @@ def test_writes_continue_if_the_etcd_leader_drops_large_packets(tmp_path):
                 wait_until(
                     lambda: api.post_events(make_batch(40)).status_code == 200, "a write", 20
                 )
-
-
-@mark_known_issue("etcd reports a link as active until its read timeout of 5 s")
-def test_safe_to_stop_does_not_rely_on_an_etcd_link_that_was_just_cut(tmp_path):
-    with start_isolated_cluster(tmp_path / "cluster", 1) as cluster:
-        leader_name = EtcdMembers(cluster).find_leader()
-        first_name, second_name = cluster.list_processes("etcd").keys() - {leader_name}
-        wait_until_safe_to_stop(cluster, leader_name)
-        with cluster.network.partition_two_way([first_name], [second_name]):
-            cluster.run_command("node", "safe-to-stop", leader_name, expected_exit_code=1)
 
 
 @mark_known_issue("duplicates need a sync that was sent within a second, and do not wait for one")

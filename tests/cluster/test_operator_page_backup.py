@@ -16,3 +16,14 @@ def test_page_does_not_show_a_deleted_backup(cluster, tmp_path):
         run_waybill_json("backup", "delete", directories[0], names[0])
         browser.wait_for_text("#panels", "not found")
         assert f"in {directories[0]}" not in browser.get_text("#panels")
+
+
+def test_page_shows_an_older_backup_behind_five_deleted_ones(cluster, tmp_path):
+    run_operation(cluster, "backup", tmp_path / "kept")
+    for index in range(5):
+        directory = tmp_path / f"deleted-{index}"
+        name = run_operation(cluster, "backup", directory)["backup"]["name"]
+        run_waybill_json("backup", "delete", directory, name)
+    with start_browser() as browser:
+        browser.open_page(cluster.get_api().url)
+        browser.wait_for_text("#lifetime", f"in {tmp_path / 'kept'}")

@@ -107,16 +107,29 @@ def test_counts_are_unknown_while_the_nodes_wait_for_a_coordinator(cluster, brow
     wait_until(lambda: api.check_probe("/healthz"), "the start of node-0")
     browser.open_page(api.url)
     browser.wait_for_text("#summary", "size unknown")
-    assert "Unknown until a coordinator answers" in browser.get_text("#panels")
+    assert "Unknown on node-0, node-1" in browser.get_text("#quarantine")
+    assert "Empty" not in browser.get_text("#quarantine")
     assert [shard["row_count"] for shard in fetch_status(api)["shards"]] == [None, None]
     assert "SHARD" in cluster.run_command("status", expected_exit_code=None).stdout
     assert b"waybill_shard_rows" not in api.get_response("/metrics/cluster").body
 
 
-def test_page_advises_a_reload_after_a_rollback_of_its_node(cluster, browser):
+def test_running_processes_are_not_down_without_an_etcd_quorum(cluster, browser):
     api = cluster.get_api()
+    cluster.kill_processes("etcd-0", "etcd-1", "node-0")
+    other_api = cluster.get_api("node-1")
+    wait_until(lambda: fetch_status(other_api)["nodes"][0]["state"] == "down", "a down node")
+    cluster.start_processes("node-0")
+    wait_until(lambda: api.check_probe("/healthz"), "the start of node-0")
+
+    def get_settled_status():
+        status = fetch_status(api)
+        states = {member["member_name"]: member["state"] for member in status["etcd_members"]}
+        return states == {"etcd-0": "down", "etcd-1": "down", "etcd-2": "no_quorum"} and status
+
+    status = wait_until(get_settled_status, "the states of the etcd members")
+    assert {node["state"] for node in status["nodes"]} == {"up"}
+    assert status["nodes"][0]["quarantined_parts"] is None
     browser.open_page(api.url)
-    status = fetch_status(api)
-    del status["problems"]  # Release 1 has no such member.
-    browser.run_script("window.replacedStatus = arguments[0]", status)
-    browser.wait_for_text("#verdict", "reload this page")
+    browser.wait_for_text("#coordinators", "running, no quorum")
+    assert "Start those of the etcd members etcd-0, etcd-1 that" in browser.get_text("#verdict")

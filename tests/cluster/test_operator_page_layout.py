@@ -5,6 +5,7 @@ import copy
 import pytest
 
 from harness.browser import PHONE_VIEWPORT, start_browser
+from harness.waiting import wait_until
 
 MARKUP = "<img src=x onerror=alert(1)>\u202e" + "W" * 200
 
@@ -147,3 +148,49 @@ def test_pending_finalize(browser, status):
     status["upgrade"].update(can_finalize=True, target_version=3)
     browser.replace_status(status)
     browser.wait_for_text("#versions", "Ready to finalize")
+
+
+def test_values_of_silent_nodes_are_unknown(browser, status):
+    status = scale_status(status, 1, 3)
+    status["nodes"][0].update(quarantined_parts=2)
+    status["nodes"][2].update(disk_available_bytes=None, disk_capacity_bytes=None)
+    browser.replace_status(status)
+    assert "at least 2 quarantine entries" in browser.get_text("h1")
+    assert "Unknown on node-1." in browser.get_text("#quarantine")
+    browser.find_element("#map .cell").click()
+    assert browser.get_text("#details td:nth-child(6)").splitlines() == [
+        "512.0 GiB",
+        "\u2013",
+        "unknown",
+    ]
+
+
+def test_similar_racks_problems_and_numbers_can_be_told_apart(browser, status):
+    status = scale_status(status, 4, 3)
+    for index, node in enumerate(status["nodes"]):
+        node["rack"] = f"eu-central-1{'abc'[index % 3]}"
+    status["problems"] = [make_problem("notice", f"node-{index} is slow") for index in range(5)]
+    browser.replace_status(status)
+    assert [label[-2:] for label in browser.get_text("#map .label").split()[1:]] == [
+        "1a",
+        "1b",
+        "1c",
+    ]
+    assert not any(
+        browser.evaluate_for_each("#map .label", "element.scrollWidth > element.clientWidth")
+    )
+    assert browser.get_text("#verdict li").splitlines() == [
+        f"node-{index} is slow: Wait." for index in range(5)
+    ]
+    browser.find_element("#text-filter").send_keys("1")
+    assert browser.get_text("#map .shard") == "1"
+    browser.find_element("#text-filter").send_keys("0")
+    assert browser.get_text("#map .shard") == "4"
+
+
+def test_page_reloads_when_its_node_runs_another_version(browser, status):
+    for node in status["nodes"]:
+        node["binary_version"] = "99.0.0"
+    browser.run_script("window.replacedStatus = arguments[0]", status)
+    wait_until(lambda: browser.run_script("return !window.replacedStatus"), "the reload")
+    browser.wait_for_text("h1", "Healthy")

@@ -170,6 +170,14 @@ def test_stop_does_not_count_on_a_node_with_a_hung_read_that_no_probe_repeats(
     wait_until_safe_to_stop(new_cluster, "node-1")
 
 
+def test_hung_sync_that_no_probe_repeats_is_named(new_cluster, failing_io):
+    failing_io.start_hanging("sync", "*/node-2/data/manifests/*")
+    api = new_cluster.get_api("node-3")
+    write_until(api, lambda: "disk_unreliable" in get_problems(new_cluster), "the problem")
+    assert "node-2/data/manifests/" in get_problems(new_cluster)["disk_unreliable"]["detail"]
+    assert not is_safe_to_stop(api, "node-1")
+
+
 def test_two_unreliable_nodes_of_one_rack_are_rebuilt(new_cluster, tmp_path):
     failing_io = FailingIo(tmp_path / "rule")
     new_cluster.bring_up("--shards=2", "--spare-nodes=1", environment=failing_io.environment)

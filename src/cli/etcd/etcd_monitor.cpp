@@ -17,6 +17,9 @@ constexpr Duration kCallTimeout = 750ms;
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kLinkPollInterval = 2s;
 constexpr Duration kLinkRetryDelay = 200ms;
+// etcd calls a link active until it has read nothing for 5 s (rafthttp.ConnReadTimeout).
+constexpr Duration kLinkFailureDelay = 5200ms;
+constexpr Duration kLinkSampleTimeout = 1500ms;
 constexpr Duration kRetryDelay = 100ms;
 constexpr int kSyncsPerCommitTimeout = 10;
 // A shorter series of failures can be a leader election.
@@ -89,11 +92,9 @@ Task<> EtcdMonitor::FollowEndpoints() {
 Task<> EtcdMonitor::PollMember(std::string endpoint, Member& member) {
   Clock& clock = runtime_.clock;
   for (TimePoint down_time = TimePoint::max();;) {
-    // Members whose disks are all slow are not down. A commit waits for several syncs in a row.
-    const Duration sync_time =
-        1us * sync_latency_.GetRange(clock.GetTime()).value_or(proto::LatencyRange()).recent_us();
-    EtcdAdmin admin(log_.GetClient(), EtcdAdmin::kTimeout + kSyncsPerCommitTimeout * sync_time);
-    const auto list = co_await admin.ListMembersAfterCommit(endpoint);
+    const auto list = co_await CommitThroughMember(endpoint);
+    // etcd has no status code for it.
+    member.lacks_leader = GetMessage(list.status()).ends_with("etcdserver: no leader");
     if (list.ok()) {
       down_time = TimePoint::max();
       member.is_up = true;
@@ -106,6 +107,62 @@ Task<> EtcdMonitor::PollMember(std::string endpoint, Member& member) {
   }
 }
 
+Task<StatusOr<etcd::MemberListResponse>> EtcdMonitor::CommitThroughMember(std::string endpoint) {
+  // Members whose disks are all slow are not down. A commit waits for several syncs in a row.
+  const Duration sync_time =
+      1us *
+      sync_latency_.GetRange(runtime_.clock.GetTime()).value_or(proto::LatencyRange()).recent_us();
+  EtcdAdmin admin(log_.GetClient(), EtcdAdmin::kTimeout + kSyncsPerCommitTimeout * sync_time);
+  co_return co_await admin.ListMembersAfterCommit(std::move(endpoint));
+}
+
+Task<StatusOr<bool>> EtcdMonitor::CheckMember(std::string endpoint) {
+  CO_RETURN_IF_ERROR((co_await CommitThroughMember(endpoint)).status());
+  CO_ASSIGN_OR_RETURN(const auto status, co_await log_.GetMemberStatus(endpoint, kCallTimeout));
+  co_return status.leader_id() == status.header().member_id();
+}
+
+Task<StatusOr<proto::CheckEtcdMembersResponse>> EtcdMonitor::CheckMembers(
+    proto::CheckEtcdMembersRequest request) {
+  Clock& clock = runtime_.clock;
+  const TimePoint link_time = clock.GetTime() + kLinkFailureDelay;
+  std::map<std::string, Task<StatusOr<bool>>> checks;
+  for (const auto& [endpoint, member] : members_) {
+    if (std::ranges::count(request.endpoints(), endpoint) > 0) {
+      checks.emplace(endpoint, CheckMember(endpoint));
+    }
+  }
+  std::set<std::string> failed_endpoints;
+  bool has_leader = false;
+  for (auto& [endpoint, check] : checks) {
+    const StatusOr<bool> is_leader = co_await check;
+    if (!is_leader.ok()) failed_endpoints.insert(endpoint);
+    has_leader |= is_leader.value_or(false);
+  }
+  // The commits have used the links to the leader. Of any other link, only etcd's timeout tells.
+  const bool needs_links = failed_endpoints.empty() && !has_leader;
+  const auto lacks_sample = [&](const auto& entry) {
+    return needs_links && checks.contains(entry.first) && entry.second.link_sample_time < link_time;
+  };
+  if (needs_links) {
+    co_await SleepUntil(clock, link_time);
+    requested_link_time_ = clock.GetTime();
+  }
+  while (std::ranges::any_of(members_, lacks_sample) &&
+         clock.GetTime() < link_time + kLinkSampleTimeout) {
+    co_await SleepFor(clock, kRetryDelay);
+  }
+  proto::ClusterStatusResponse status;
+  AddClusterStatus(status);
+  proto::CheckEtcdMembersResponse response;
+  *response.mutable_members() = status.etcd_members();
+  for (proto::EtcdMemberStatus& member : *response.mutable_members()) {
+    if (failed_endpoints.contains(member.endpoint())) member.set_is_up(false);
+    if (lacks_sample(*members_.find(member.endpoint()))) member.set_is_unknown(true);
+  }
+  co_return response;
+}
+
 // A commit through a follower proves only its link to the leader.
 Task<> EtcdMonitor::PollPeerLinks(std::string endpoint, Member& member) {
   const auto client = CreateClient(runtime_, endpoint, tls_);
@@ -114,7 +171,10 @@ Task<> EtcdMonitor::PollPeerLinks(std::string endpoint, Member& member) {
     const bool is_confirmed = std::ranges::all_of(members_, [&](const auto& entry) {
       return entry.second.is_up != true || IsConnected(member, entry.second);
     });
-    if (is_confirmed && runtime_.clock.GetTime() < sample_time + kLinkPollInterval) continue;
+    if (is_confirmed && sample_time >= requested_link_time_ &&
+        runtime_.clock.GetTime() < sample_time + kLinkPollInterval) {
+      continue;
+    }
     sample_time = runtime_.clock.GetTime();
     const StatusOr<std::string> text = co_await (*client)->FetchBody({.target = "/metrics"});
     if (!text.ok() && member.is_up == true) continue;
@@ -129,6 +189,7 @@ Task<> EtcdMonitor::PollPeerLinks(std::string endpoint, Member& member) {
       if (ParseMetric(*text, name).value_or(0) > 0) active_ids.insert(peer.id);
     }
     const bool has_inactive_peer = active_ids.size() + 1 < members_.size();
+    member.link_sample_time = sample_time;
     member.links.AddSample(sample_time, std::move(active_ids), has_inactive_peer,
                            ParseMetric(*text, kHeartbeatBytesMetricName).value_or(0));
   }
@@ -175,12 +236,16 @@ void EtcdMonitor::RecordNames(const etcd::MemberListResponse& list) {
 }
 
 void EtcdMonitor::AddClusterStatus(proto::ClusterStatusResponse& status) const {
+  const size_t up_count = std::ranges::count_if(
+      members_, [](const auto& entry) { return entry.second.is_up.value_or(false); });
+  const bool has_quorum = up_count > members_.size() / 2;
   for (const auto& [endpoint, member] : members_) {
     proto::EtcdMemberStatus& entry = *status.add_etcd_members();
     entry.set_endpoint(endpoint);
     entry.set_name(member.name);
     entry.set_is_up(member.is_up.value_or(false));
     entry.set_is_unknown(!member.is_up.has_value());
+    entry.set_lacks_quorum(!has_quorum && member.is_up == false && member.lacks_leader);
     for (const auto& [peer_endpoint, peer] : members_) {
       if (!IsConnected(member, peer)) entry.add_disconnected_endpoints(peer_endpoint);
     }

@@ -61,7 +61,8 @@ Task<StatusOr<std::vector<std::string>>> FetchStopObstacles(Runtime& runtime,
                                                             proto::ClusterStatusResponse status,
                                                             std::vector<std::string> names) {
   RpcClient rpc(runtime);
-  co_return co_await CheckStop(runtime.clock, rpc, std::move(status), {.names = std::move(names)});
+  co_return co_await CheckStop(runtime.clock, rpc, std::move(status),
+                               {.names = std::move(names), .is_single_machine = true});
 }
 
 class RollingRestart {

@@ -113,7 +113,9 @@ void ClusterView::SetNodeUp(
 }
 
 void ClusterView::SetNodeHealth(NodeId id, const proto::HealthReport& report) {
-  if (!report.disk_error().empty()) nodes[id].fault = "has a failed disk";
+  if (!report.disk_error().empty()) {
+    nodes[id].fault = report.is_out_of_resources() ? "cannot create files" : "has a failed disk";
+  }
   nodes[id].is_disk_unreliable = report.is_disk_unreliable();
   links.AddReport(id, report);
 }

@@ -1,7 +1,7 @@
 // Turns the cluster's problems, and what only the page watches, into the lines of the banner. A
 // cause has a level, a summary for the headline, and an optional detail.
 
-import { groupByVersion, isDiskLow, sumBy } from "./cluster.js";
+import { groupByVersion, hasReported, isDiskLow, sumBy } from "./cluster.js";
 import { formatCount, shortenName } from "./format.js";
 
 // From the worst to the best. A notice leaves the verdict "Healthy".
@@ -45,12 +45,13 @@ function* findNotices(cluster) {
     const ageMs = Date.parse(cluster.time) - Date.parse(finish_time);
     if (state !== "failed" || ageMs > FAILED_OPERATION_NOTICE_MS) continue;
     const summary = `operation ${id} failed`;
-    yield { level: "notice", summary, detail: `Operation ${id} failed: ${error}` };
+    yield { level: "notice", summary, detail: error };
   }
   const entryCount = sumBy(cluster.nodes, (node) => node.quarantined_parts);
   if (entryCount > 0) {
-    const summary = formatCount(entryCount, "quarantine entry", "quarantine entries");
-    yield { level: "notice", summary };
+    const text = formatCount(entryCount, "quarantine entry", "quarantine entries");
+    const isComplete = cluster.nodes.every(hasReported);
+    yield { level: "notice", summary: isComplete ? text : `at least ${text}` };
   }
   if (cluster.maintenance_mode) yield { level: "notice", summary: "maintenance mode is on" };
   if (cluster.rebuild_suspension_reason !== null) {

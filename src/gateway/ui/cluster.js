@@ -42,8 +42,9 @@ export function sumBy(items, getValue) {
   return items.reduce((sum, item) => sum + getValue(item), 0);
 }
 
+// A node that is down or starting reports nothing, which is not the same as zero.
 export function hasReported(node) {
-  return node.state === "up" && node.quarantined_parts !== null;
+  return ["up", "unreachable"].includes(node.state) && node.quarantined_parts !== null;
 }
 
 // Null until the node has measured its disk.
@@ -74,9 +75,6 @@ function findOutageEndTimeMs(status, previousCluster) {
 
 // Links each replica to its node and shard. A key identifies a cell of the map across refreshes.
 export function buildCluster(status, previousCluster) {
-  if (status.nodes && !status.problems) {
-    throw new Error("the node now runs an earlier release; reload this page");
-  }
   const nodes = sortByName(status.nodes).map((node) => ({ ...node, replicaCount: 0 }));
   const nodesByName = new Map(nodes.map((node) => [node.name, node]));
   const shards = status.shards.map((entry) => {

@@ -18,8 +18,7 @@ function renderState(replica) {
   return [symbol, describeState(replica)];
 }
 
-// A node that is down reports nothing, which is not the same as zero.
-function formatIfUp(formatValue) {
+function formatIfReported(formatValue) {
   return (replica) => (hasReported(replica.node) ? formatValue(replica) : "–");
 }
 
@@ -27,9 +26,9 @@ const COLUMNS = new Map([
   ["Node", ({ node }) => node.name],
   ["State", renderState],
   ["Rack", ({ node }) => node.rack],
-  ["Missing parts", formatIfUp((replica) => formatInteger(replica.missing_parts))],
-  ["In quarantine", formatIfUp((replica) => formatInteger(replica.quarantined_parts))],
-  ["Free disk", formatIfUp(({ node }) => formatBytes(node.disk_available_bytes))],
+  ["Missing parts", formatIfReported((replica) => formatInteger(replica.missing_parts))],
+  ["In quarantine", formatIfReported((replica) => formatInteger(replica.quarantined_parts))],
+  ["Free disk", formatIfReported(({ node }) => formatBytes(node.disk_available_bytes))],
   ["Version", ({ node }) => node.binary_version],
   ["URL", ({ node }) => node.http_url],
 ]);

@@ -23,6 +23,7 @@ export function formatCount(count, singular, plural = `${singular}s`) {
 }
 
 export function formatBytes(byteCount) {
+  if (byteCount === null) return "unknown";
   const exponent = Math.floor(Math.log2(Math.max(byteCount, 1)) / 10);
   const index = Math.min(exponent, BYTE_UNITS.length - 1);
   return `${(byteCount / 1024 ** index).toFixed(index === 0 ? 0 : 1)} ${BYTE_UNITS[index]}`;
@@ -49,6 +50,20 @@ export function shortenName(name) {
   const characters = [...String(name)];
   if (characters.length <= MAX_NAME_LENGTH) return characters.join("");
   return `${characters.slice(0, MAX_NAME_LENGTH - 1).join("")}…`;
+}
+
+// Shortens name to about maxLength by omitting the start that it shares with one of names, such as
+// the region of "eu-central-1a".
+export function omitCommonPrefix(name, names, maxLength) {
+  const characters = [...name];
+  const getPrefixLength = (other) => {
+    const otherCharacters = [...other];
+    const index = characters.findIndex((character, index) => character !== otherCharacters[index]);
+    return index === -1 ? characters.length : index;
+  };
+  const prefixLengths = names.filter((other) => other !== name).map(getPrefixLength);
+  const start = Math.min(Math.max(0, ...prefixLengths), characters.length - maxLength + 1);
+  return start > 1 ? `…${characters.slice(start).join("")}` : name;
 }
 
 // For example "a, b, c and 4 more".

@@ -24,6 +24,8 @@ let updateTimeMs = 0;
 let failure = null;
 // Of the polling loop. Null while the page waits for a key.
 let abortController = null;
+// By node name: the binary version with which that node first answered this page.
+const servingVersions = new Map();
 
 function isCurrent(ageMs) {
   return failure === null && cluster !== null && ageMs < STALE_AGE_MS;
@@ -51,7 +53,16 @@ function redrawVerdict() {
   document.title = `${title} · Waybill`;
 }
 
+// Each version of a node has its own scripts. Behind a load balancer, several nodes answer.
+function reloadAfterVersionChange({ nodes, served_by }) {
+  const node = nodes.find(({ name }) => name === served_by);
+  if (node === undefined) return;
+  if (!servingVersions.has(node.name)) servingVersions.set(node.name, node.binary_version);
+  if (servingVersions.get(node.name) !== node.binary_version) location.reload();
+}
+
 function showStatus(status) {
+  reloadAfterVersionChange(status);
   const newCluster = buildCluster(status, isCurrent(Date.now() - updateTimeMs) ? cluster : null);
   getElement("data").hidden = false;
   patchChildren(getElement("summary"), formatSummary(newCluster));

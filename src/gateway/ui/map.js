@@ -3,7 +3,7 @@
 import { CONDITIONS, describeCondition } from "./cluster.js";
 import { renderDetails } from "./details.js";
 import { describeElement as element, patchChildren } from "./dom.js";
-import { formatInteger } from "./format.js";
+import { formatInteger, omitCommonPrefix } from "./format.js";
 import { findNeighbor, layOutMap } from "./map_layout.js";
 
 const ARROW_STEPS = new Map([
@@ -14,6 +14,7 @@ const ARROW_STEPS = new Map([
 ]);
 // Above this, the cells are small and only some shard ids are shown.
 const MAX_SPACIOUS_SHARD_COUNT = 144;
+const LABEL_CHARACTER_WIDTH_PX = 7.5;
 
 const map = document.getElementById("map");
 const details = document.getElementById("details");
@@ -29,11 +30,20 @@ function hasProblem(shard) {
   return !shard.writable || shard.replicas.some(isAffected);
 }
 
-function isShown(shard) {
-  if (problemFilter.checked && !hasProblem(shard)) return false;
-  const text = textFilter.value.trim().toLowerCase();
-  if (/^\d+$/.test(text)) return shard.id === Number(text);
-  return shard.replicas.some((replica) => replica.node.name.toLowerCase().includes(text));
+// A number selects the shard and the nodes that have exactly that number, if there are any.
+function filterByText(shards, text) {
+  const hasNode = (shard, isMatch) => shard.replicas.some(({ node }) => isMatch(node.name));
+  const hasNumber = (name) => name.match(/\d+/g)?.map(Number).includes(Number(text));
+  const numbered = /^\d+$/.test(text)
+    ? shards.filter((shard) => shard.id === Number(text) || hasNode(shard, hasNumber))
+    : [];
+  if (numbered.length > 0) return numbered;
+  return shards.filter((shard) => hasNode(shard, (name) => name.toLowerCase().includes(text)));
+}
+
+function listShownShards() {
+  const shards = filterByText(cluster.shards, textFilter.value.trim().toLowerCase());
+  return problemFilter.checked ? shards.filter(hasProblem) : shards;
 }
 
 function describeCell(cell) {
@@ -71,11 +81,18 @@ function renderBands(selectedShard) {
   if (bands.length === 0) return element("p.muted", {}, "No shard matches the filter.");
   const cells = bands.flat().flatMap((row) => row.cells);
   const focusKey = (cells.find((cell) => cell?.key === selectedKey) ?? cells[0]).key;
+  const labels = [...new Set(bands.flat().map((row) => row.label))];
+  const maxLength = Math.floor(getPixels("--label-width") / LABEL_CHARACTER_WIDTH_PX);
+  const texts = new Map(labels.map((label) => [label, omitCommonPrefix(label, labels, maxLength)]));
   const renderRow = (row) =>
     element(
       "div.row",
       { class: row.isHeader && "header" },
-      element("span.label", { class: row.isContinuation && "muted", title: row.label }, row.label),
+      element(
+        "span.label",
+        { class: row.isContinuation && "muted", title: row.label },
+        texts.get(row.label),
+      ),
       row.cells.map((cell) => renderCell(cell, selectedShard, focusKey)),
     );
   return bands.map((rows) => element("div.band", {}, rows.map(renderRow)));
@@ -104,9 +121,11 @@ function renderLegend() {
 }
 
 // The style sheet sets the sizes, which depend on the density and the pointing device.
+function getPixels(propertyName) {
+  return parseFloat(getComputedStyle(map).getPropertyValue(propertyName));
+}
+
 function countColumns() {
-  const style = getComputedStyle(map);
-  const getPixels = (name) => parseFloat(style.getPropertyValue(name));
   const width = map.clientWidth - getPixels("--label-width");
   return Math.max(Math.floor(width / (getPixels("--min-cell-width") + getPixels("--gap"))), 1);
 }
@@ -117,7 +136,7 @@ function focusCell(key, options) {
 
 function redrawMap() {
   if (cluster === null) return;
-  const shards = cluster.shards.filter(isShown);
+  const shards = listShownShards();
   map.classList.toggle("dense", shards.length > MAX_SPACIOUS_SHARD_COUNT);
   bands = layOutMap(shards, countColumns());
   const columnCount = Math.max(1, ...bands.flat().map((row) => row.cells.length));

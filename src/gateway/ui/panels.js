@@ -1,6 +1,13 @@
 // The panels below the charts.
 
-import { getUsedDiskFraction, groupByName, groupByVersion, isDiskLow, sumBy } from "./cluster.js";
+import {
+  getUsedDiskFraction,
+  groupByName,
+  groupByVersion,
+  hasReported,
+  isDiskLow,
+  sumBy,
+} from "./cluster.js";
 import { describeElement as element } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatInteger, formatList } from "./format.js";
 
@@ -109,7 +116,7 @@ function renderCoordinators({ coordinators, etcd_members }) {
   const memberRows = etcd_members.map(({ name, member_name, state }) =>
     renderRow(
       [member_name, " ", element("span.muted", {}, `etcd ${name}`)],
-      state,
+      state === "no_quorum" ? "running, no quorum" : state,
       getStateClass(state),
     ),
   );
@@ -138,16 +145,16 @@ function renderQuarantine({ nodes }) {
   affected.sort((left, right) => right.quarantined_parts - left.quarantined_parts);
   const renderNode = (node) =>
     renderRow(node.name, formatCount(node.quarantined_parts, "entry", "entries"));
-  const areAllUp = nodes.every((node) => node.state === "up");
-  const emptyText = areAllUp ? "Empty on every node." : "Empty on every node that is up.";
-  const isUnknown = nodes.some((node) => node.quarantined_parts === null);
+  const silentNames = nodes.filter((node) => !hasReported(node)).map((node) => node.name);
+  const emptyText = silentNames.length === 0 ? "Empty on every node." : "Empty on the other nodes.";
   return renderPanel(
     "quarantine",
     "Quarantine",
     renderLimitedRows(affected, renderNode),
+    silentNames.length > 0 && renderNote(`Unknown on ${formatList(silentNames)}.`),
     affected.length > 0
       ? renderNote(element("code", {}, "waybill quarantine list"), " gives the reasons.")
-      : renderNote(isUnknown ? "Unknown until a coordinator answers." : emptyText),
+      : silentNames.length < nodes.length && renderNote(emptyText),
   );
 }
 
@@ -176,7 +183,11 @@ function renderLastBackup(cluster) {
   if (backups.length === 0) return renderRow("Last backup", "none on record");
   const last = backups.find(({ backup }) => !backup.lookup_error);
   if (last === undefined) {
-    return [renderRow("Last backup", "not found"), renderNote(backups[0].backup.lookup_error)];
+    return [
+      renderRow("Last backup", "not found"),
+      renderNote(backups[0].backup.lookup_error),
+      renderNote(element("code", {}, "waybill backup list"), " also shows those not on record."),
+    ];
   }
   const { events, bytes } = last.backup;
   return [

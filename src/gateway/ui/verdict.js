@@ -32,9 +32,14 @@ export function judgeCluster(cluster) {
   const summaries = causes.map((cause) => cause.summary).filter(Boolean);
   if (level === "healthy") summaries.unshift(`all ${cluster.replicas.length} replicas are ready`);
   const others = summaries.splice(MAX_HEADLINE_CAUSE_COUNT);
-  const details = causes.map((cause) => cause.detail).filter(Boolean);
+  const explained = causes.filter((cause) => cause.detail);
+  // With several causes, the headline does not tell to which one a line belongs.
+  const details = explained.map(({ summary, detail }) =>
+    summary && causes.length > 1 ? [element("b", {}, `${summary}:`), " ", detail] : detail,
+  );
+  const unlisted = others.filter((text) => !explained.some((cause) => cause.summary === text));
   if (level === "degraded" || level === "changing") details.unshift(describeRedundancy(cluster));
-  if (others.length > 0) details.push(`Also: ${others.join("; ")}.`);
+  if (unlisted.length > 0) details.push(`Also: ${unlisted.join("; ")}.`);
   return { level, headline: summaries.join("; "), details };
 }
 

@@ -13,6 +13,7 @@ class ClusterClockPauseTest : public RecoveryFixture {
  protected:
   ClusterClockPauseTest() {
     StopLoad();
+    for (Server& server : cluster_.GetServers()) server.process.SetWallClockError({});
     cluster_.GetNodes().back()->process.SetWallClockError(GetParam() % 2 == 0 ? 24h : -24h);
     RunFor(2s);
     EXPECT_EQ(world_.RunTask(retention_.SetDuration(kRetentionDuration)), OkStatus());

@@ -35,7 +35,7 @@ TEST(RemoteClockTest, DelaysNeverWorsenTheEstimate) {
 TEST(RemoteClockTest, FollowsStepsOfTheRemoteClock) {
   RemoteClock clock;
   TimePoint now;
-  for (const int64_t time_us : {5'000'000'000, 9'000'000'000, 1'000'000'000}) {
+  for (const int64_t time_us : {5'000'000'000, 9'000'000'000, 3'000'000'000}) {
     now += 1s;
     EXPECT_TRUE(clock.AddSample(time_us, now - 1ms, now));
     EXPECT_EQ(clock.GetTimeUs(now + 3us), time_us + 3);

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "coordinator/process_probe.h"
 #include "rpc/rpc_server.h"
 #include "unit/coordinator/coordinator_fixture.h"
 #include "unit/coordinator/operation_model.h"
@@ -60,6 +61,12 @@ class OperationDriverTest : public CoordinatorFixture {
   std::unique_ptr<RpcServer> StartStatusServer(NodeId id) {
     auto server = std::make_unique<RpcServer>(node_process_.GetRuntime());
     server->AddMethod(kNodeStatusMethod, [this, id](const auto&) { return ReportStatus(id); });
+    server->AddMethod(kCheckNodeMethod, [](auto) -> Task<StatusOr<proto::CheckNodeResponse>> {
+      co_return proto::CheckNodeResponse();
+    });
+    identities_[id].set_registration_nonce(
+        log_state_.GetTopology()->FindProcess(id)->registration_nonce());
+    AddIdentifyMethod(*server, identities_[id]);
     EXPECT_EQ(server->Listen(MakeNodeName(id) + ":1"), OkStatus());
     return server;
   }
@@ -108,6 +115,7 @@ class OperationDriverTest : public CoordinatorFixture {
   }
 
   std::set<NodeId> down_ids_;
+  std::map<NodeId, proto::IdentifyProcessResponse> identities_;
   bool are_seeds_finished_ = false;
 };
 

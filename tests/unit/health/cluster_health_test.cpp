@@ -104,6 +104,22 @@ TEST_F(ClusterHealthTest, NamesAFullDiskAndMissingParts) {
                                            "degraded: 1 replica is missing parts"));
 }
 
+TEST_F(ClusterHealthTest, LackOfInodesIsNoFailedDisk) {
+  GetNode(1).mutable_health()->set_disk_error("no inode is free");
+  GetNode(1).mutable_health()->set_is_out_of_resources(true);
+  EXPECT_THAT(ListSummaries(), ElementsAre(HasSubstr("node-1 cannot create files")));
+  EXPECT_THAT(ListObstacles({.names = {"node-2"}}), ElementsAre(HasSubstr("no inode is free")));
+}
+
+TEST_F(ClusterHealthTest, FailingWriterIsAnOutageBesideAConnectedQuorum) {
+  GetNode(2).mutable_reports(0)->set_write_error("a write has not ended");
+  const ClusterHealth health(status_);
+  EXPECT_FALSE(health.GetShards()[0].is_writable);
+  EXPECT_THAT(ListProblems(health).at(0).detail, HasSubstr("node-2, on which a write has not"));
+  EXPECT_THAT(ListObstacles({.names = {"node-1"}}), ElementsAre(HasSubstr("node-2 cannot commit")));
+  EXPECT_THAT(ListObstacles({.names = {"node-2"}}), IsEmpty());
+}
+
 TEST_F(ClusterHealthTest, FailingMergesAreAnOutageOnceTheBacklogIsFull) {
   proto::ReplicaReport& report = *GetNode(1).mutable_reports(0);
   report.set_is_merge_backlog_full(true);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "runtime/pending_disk_calls.h"
 #include "simulation/world/world.h"
 #include "storage/file_operations.h"
 #include "storage/layout.h"
@@ -32,6 +33,30 @@ class DiskProbeTest : public testing::Test {
 
 TEST_F(DiskProbeTest, IgnoresAPartFileThatWasRemoved) {
   world_.RunFor(10s);
+  EXPECT_FALSE(probe_.IsUnreliable());
+}
+
+TEST_F(DiskProbeTest, JudgesByTheOldestCallInTheDataDirectory) {
+  const PendingDiskCall foreign_call("read", "/data-backup/part");
+  world_.RunFor(10s);
+  EXPECT_EQ(world_.RunTask(probe_.CheckNow()), OkStatus());
+  std::optional<PendingDiskCall> call(std::in_place, "sync", "/data/manifests/1");
+  EXPECT_EQ(world_.RunTask(probe_.CheckNow()).message(),
+            "the sync of /data/manifests/1 has not finished after 3 s");
+  EXPECT_FALSE(probe_.IsUnreliable());
+  world_.RunFor(3100ms);
+  EXPECT_TRUE(probe_.IsUnreliable());
+  call.reset();
+  world_.RunFor(1100ms);
+  EXPECT_FALSE(probe_.IsUnreliable());
+}
+
+TEST_F(DiskProbeTest, PauseOfTheProcessIsNoHang) {
+  const PendingDiskCall call("read", "/data/parts/1");
+  process_.Pause();
+  world_.RunFor(6min);
+  process_.Resume();
+  world_.RunFor(2s);
   EXPECT_FALSE(probe_.IsUnreliable());
 }
 
