@@ -289,7 +289,7 @@ class Launcher {
   std::optional<HttpServer> coordinator_server_;
 };
 
-Status LaunchAndSupervise(const EtcdConfig& config) {
+Status LaunchAndSupervise(const EtcdConfig& config, LogWriter& log_writer) {
   EventLoop loop;
   TlsReloader reloader(loop.GetRuntime());
   TlsPolicy policy{.own_hosts = {GetHostName(config.client_advertised_address),
@@ -312,8 +312,8 @@ Status LaunchAndSupervise(const EtcdConfig& config) {
   prctl(PR_SET_TIMERSLACK, kEtcdTimerSlack / 1ns);
   const Future<bool> stop_request;
   loop.SetTerminationHandler([stop_request] { stop_request.SetValue(true); });
-  const Status status =
-      loop.RunTask(SuperviseEtcd(runtime, tls, admin, config, std::move(launch), stop_request));
+  const Status status = loop.RunTask(
+      SuperviseEtcd(runtime, tls, admin, config, std::move(launch), log_writer, stop_request));
   return absl::IsAborted(status) && stop_request.IsReady() ? OkStatus() : status;
 }
 
@@ -347,12 +347,12 @@ Status RunEtcdLauncher(EtcdConfig config) {
   }
   RETURN_IF_ERROR(ResolveAddresses(config));
   ASSIGN_OR_RETURN(config.etcd_path, FindEtcd());
-  RETURN_IF_ERROR(PrepareProcess(config.name, {}).status());
+  ASSIGN_OR_RETURN(LogWriter* const log_writer, PrepareProcess(config.name, {}));
   while (true) {
     LogInfo("launching etcd member", {{"pid", getpid()},
                                       {"peer_address", config.peer_advertised_address},
                                       {"data_dir", config.data_directory}});
-    const Status status = LaunchAndSupervise(config);
+    const Status status = LaunchAndSupervise(config, *log_writer);
     if (status.ok()) return OkStatus();
     if (!absl::IsAborted(status)) ExitOnFatalError(status);
     LogWarning("etcd was stopped, and needs a new launch plan", {{"reason", status}});

@@ -15,6 +15,7 @@
 #include "cli/etcd/etcd_version.h"
 #include "cli/etcd/member_directory.h"
 #include "cli/etcd/member_marks.h"
+#include "cli/etcd/output_relay.h"
 #include "cli/etcd/peer_probe.h"
 #include "cli/local/process.h"
 #include "common/log.h"
@@ -33,12 +34,12 @@ constexpr Duration kCredentialCheckInterval = 1s;
 // One stale read must not replace a member.
 constexpr int kMinStaleReadCount = 2;
 
-Task<> WaitForExit(Runtime& runtime, pid_t pid, Future<int> result) {
-  result.SetValue(co_await RunOnWorker(runtime.workers, Lane::kMetadata, [pid] {
-    int wait_status = 0;
-    TEMP_FAILURE_RETRY(waitpid(pid, &wait_status, 0));
-    return wait_status;
-  }));
+Task<> WaitForExit(Runtime& runtime, pid_t pid, FileDescriptor output, LogWriter& log_writer,
+                   Future<int> result) {
+  auto relay_output = [pid, output = std::move(output), &log_writer] {
+    return RelayOutputUntilExit(pid, output, std::bind_front(&LogWriter::WriteLine, &log_writer));
+  };
+  result.SetValue(co_await RunOnWorker(runtime.workers, Lane::kMetadata, std::move(relay_output)));
 }
 
 // etcd ends a graceful stop by raising the signal again.
@@ -67,14 +68,16 @@ class Supervisor {
     }
   }
 
-  Task<Status> RunEtcd(Future<bool> stop_request) {
+  Task<Status> RunEtcd(LogWriter& log_writer, Future<bool> stop_request) {
     while (!stop_request.IsReady()) {
       const auto credentials = tls_ != nullptr ? tls_->GetSnapshot() : nullptr;
       is_restarting_ = false;
-      CO_ASSIGN_OR_RETURN(const ProcessHandle etcd, StartEtcd(launch_.initial_cluster));
+      CO_ASSIGN_OR_RETURN(OutputPipe output, CreateOutputPipe());
+      CO_ASSIGN_OR_RETURN(const ProcessHandle etcd, StartEtcd(std::move(output.writer)));
       const Future<int> wait_status;
       TaskScope tasks;
-      tasks.Spawn(WaitForExit(runtime_, etcd.pid, wait_status));
+      tasks.Spawn(
+          WaitForExit(runtime_, etcd.pid, std::move(output.reader), log_writer, wait_status));
       tasks.Spawn(ForwardStopRequest(etcd, stop_request));
       tasks.Spawn(AdaptElectionTimeout(etcd));
       if (tls_ != nullptr)
@@ -186,16 +189,17 @@ class Supervisor {
         (co_await check_admin_.PutKey(other_endpoint, MakeExcludedMemberKey(self->id()))).ok();
   }
 
-  StatusOr<ProcessHandle> StartEtcd(const EtcdInitialCluster& initial_cluster) const {
+  StatusOr<ProcessHandle> StartEtcd(FileDescriptor output) const {
     if (tls_ != nullptr) RETURN_IF_ERROR(WriteEtcdTrustAnchors(config_, *tls_));
     if (!pid_path_.empty()) RETURN_IF_ERROR(WriteParentPidFile(pid_path_));
-    return SpawnProcess(
-        {.executable_path = config_.etcd_path,
-         .arguments = BuildEtcdArguments(config_, initial_cluster, election_timeout_.GetTimeout()),
-         .environment = BuildEtcdEnvironment(GetEnvironment()),
-         .working_directory = ".",
-         .pid_path = pid_path_,
-         .should_exit_with_parent = true});
+    return SpawnProcess({.executable_path = config_.etcd_path,
+                         .arguments = BuildEtcdArguments(config_, launch_.initial_cluster,
+                                                         election_timeout_.GetTimeout()),
+                         .environment = BuildEtcdEnvironment(GetEnvironment()),
+                         .working_directory = ".",
+                         .output_descriptor = output.Get(),
+                         .pid_path = pid_path_,
+                         .should_exit_with_parent = true});
   }
 
   Task<> ForwardStopRequest(ProcessHandle etcd, Future<bool> stop_request) {
@@ -346,9 +350,10 @@ class Supervisor {
 }  // namespace
 
 Task<Status> SuperviseEtcd(Runtime& runtime, std::shared_ptr<TlsContext> tls, EtcdAdmin& admin,
-                           EtcdConfig config, EtcdLaunch launch, Future<bool> stop_request) {
+                           EtcdConfig config, EtcdLaunch launch, LogWriter& log_writer,
+                           Future<bool> stop_request) {
   Supervisor supervisor(runtime, std::move(tls), admin, std::move(config), std::move(launch));
-  co_return co_await supervisor.RunEtcd(std::move(stop_request));
+  co_return co_await supervisor.RunEtcd(log_writer, std::move(stop_request));
 }
 
 }  // namespace waybill

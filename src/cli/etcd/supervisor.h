@@ -5,6 +5,7 @@
 
 #include "cli/etcd/etcd_command.h"
 #include "cli/etcd/member_marks.h"
+#include "cli/logging/log_writer.h"
 #include "coordinator/etcd_admin.h"
 
 namespace waybill {
@@ -23,8 +24,9 @@ struct EtcdLaunch {
 // connections may use an invalid certificate. Returns once etcd has exited otherwise: with OK if
 // that was a graceful stop, which stop_request asks for. Fails with kAborted if it has stopped etcd
 // because the member needs a new launch plan. The connections of runtime use tls, unless that is
-// null.
+// null. log_writer receives the output of etcd.
 Task<Status> SuperviseEtcd(Runtime& runtime, std::shared_ptr<TlsContext> tls, EtcdAdmin& admin,
-                           EtcdConfig config, EtcdLaunch launch, Future<bool> stop_request);
+                           EtcdConfig config, EtcdLaunch launch, LogWriter& log_writer,
+                           Future<bool> stop_request);
 
 }  // namespace waybill

@@ -110,9 +110,11 @@ StatusOr<ChildDescriptors> OpenChildDescriptors(const std::string& log_path) {
     _exit(kExecFailureExitCode);
   }
   dup2(descriptors.input.Get(), STDIN_FILENO);
-  if (!options.log_path.empty()) {
-    dup2(descriptors.log.Get(), STDOUT_FILENO);
-    dup2(descriptors.log.Get(), STDERR_FILENO);
+  const int output_descriptor =
+      options.output_descriptor >= 0 ? options.output_descriptor : descriptors.log.Get();
+  if (output_descriptor >= 0) {
+    dup2(output_descriptor, STDOUT_FILENO);
+    dup2(output_descriptor, STDERR_FILENO);
   }
   closefrom(STDERR_FILENO + 1);
   if (chdir(options.working_directory.c_str()) == 0) execve(arguments[0], arguments, environment);

@@ -39,7 +39,8 @@ struct SpawnOptions {
   std::string working_directory;
   // Standard output and standard error are appended to it. Empty: they are inherited.
   std::string log_path;
-  std::string pid_path;  // May be empty.
+  int output_descriptor = -1;  // If it is set, it replaces log_path.
+  std::string pid_path;        // May be empty.
   // Whether the kernel kills the process when the calling thread exits.
   bool should_exit_with_parent = false;
 };

@@ -57,6 +57,16 @@ void LogWriter::WriteEvent(const LogEvent& event) {
   changed_.notify_all();
 }
 
+void LogWriter::WriteLine(std::string_view line) {
+  const std::lock_guard lock(mutex_);
+  if (queue_.size() >= kMaxQueueBytes) {
+    ++counters_.dropped_count;
+    return;
+  }
+  queue_.append(line).push_back('\n');
+  changed_.notify_all();
+}
+
 void LogWriter::Flush() {
   std::unique_lock lock(mutex_);
   changed_.wait_for(lock, kFlushTimeout, [this] { return queue_.empty() && !is_writing_; });

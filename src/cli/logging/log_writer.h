@@ -51,6 +51,8 @@ class LogWriter final : public LogSink {
 
   void WriteEvent(const LogEvent& event) override;
   void Flush() override;
+  // Queues a line of another program as it is, without a rate limit. line has no line end.
+  void WriteLine(std::string_view line);
 
   LogCounters GetCounters();
 
