@@ -14,45 +14,22 @@ from harness.etcd_delays import (
     delay_etcd_syncs,
     get_parent_pid,
     list_member_pids,
-    measure_commit_seconds,
     read_process_file,
 )
 from harness.etcd_health import is_voting_member
 from harness.events import make_batch
 from harness.recorded_load import record_load
 from harness.releases import get_previous_binary
-from harness.waiting import TIMEOUT_SECONDS, wait_until
+from harness.waiting import wait_until
 
 LAUNCH_TIMEOUT_SECONDS = 3
 SYNC_DELAY_US = 200_000
 NORMAL_ELECTION_TIMEOUT_MS = 100
-FAST_COMMIT_SECONDS = NORMAL_ELECTION_TIMEOUT_MS / 2 / 1000
-PROBE_INTERVAL_SECONDS = 0.25
-SLOW_TIME_WEIGHT = 4  # kFailureWeight.
-MIN_FAST_SECONDS = 10  # kMinFastDuration.
 
 
 def list_election_timeouts(cluster):
     command_lines = "".join(read_process_file(pid, "cmdline") for pid in list_member_pids(cluster))
     return [int(text) for text in re.findall(r"--election-timeout=(\d+)", command_lines)]
-
-
-def wait_for_normal_election_timeout(cluster):
-    """Fail after TIMEOUT_SECONDS of fast commits, counted as a launcher counts them.
-
-    Return False if slow commits have prevented both the reset and that failure.
-    """
-    urls = [member["http_url"] for member in cluster.list_processes("etcd").values()]
-    deadline, fast_seconds = time.monotonic() + 2 * TIMEOUT_SECONDS, 0
-    while (probe_time := time.monotonic()) < deadline or fast_seconds >= MIN_FAST_SECONDS:
-        if list_election_timeouts(cluster) == [NORMAL_ELECTION_TIMEOUT_MS] * 3:
-            return True
-        is_slow = any((measure_commit_seconds(url) or 0) > FAST_COMMIT_SECONDS for url in urls)
-        time.sleep(PROBE_INTERVAL_SECONDS)
-        weight = -SLOW_TIME_WEIGHT if is_slow else 1
-        fast_seconds = max(0, fast_seconds + weight * (time.monotonic() - probe_time))
-        assert fast_seconds < TIMEOUT_SECONDS, "no normal election timeout despite fast commits"
-    return False
 
 
 @pytest.mark.usefixtures("tmpfs")
@@ -68,10 +45,11 @@ def test_slow_syncs_lengthen_the_election_timeout_while_they_last(cluster, membe
                 load.wait_for_service()
             for _ in range(3):
                 load.wait_for_service()
-        has_reset = wait_for_normal_election_timeout(cluster)
+        wait_until(
+            lambda: list_election_timeouts(cluster) == [NORMAL_ELECTION_TIMEOUT_MS] * 3,
+            "the normal election timeout",
+        )
         members.wait_for_voters()
-    if not has_reset:
-        pytest.xfail("the commits on this machine stayed too slow for a reset")
 
 
 def test_writes_resume_while_every_etcd_sync_takes_500_ms(cluster):

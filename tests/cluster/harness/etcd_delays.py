@@ -2,14 +2,10 @@
 
 import contextlib
 import re
-import subprocess
 from pathlib import Path
 
 from harness.slow_processes import delay_syncs
-from harness.waiting import TIMEOUT_SECONDS, wait_until
-
-# A gRPC frame with a DeleteRangeRequest for the absent key `x`, which etcd commits like any write.
-DELETE_REQUEST_FRAME = b"\0\0\0\0\3\x0a\1x"
+from harness.waiting import wait_until
 
 
 def read_process_file(pid, name):
@@ -41,22 +37,3 @@ def delay_etcd_syncs(cluster, delay_us):
             "the attachment of strace",
         )
         yield
-
-
-def measure_commit_seconds(client_url):
-    """Return None after an error. The time of etcdctl would include the start of its process."""
-    result = subprocess.run(
-        [
-            *("curl", "--silent", "--noproxy", "*", "--http2-prior-knowledge"),
-            *("--header", "Content-Type: application/grpc", "--data-binary", "@-"),
-            *("--write-out", "%{stderr}%{time_pretransfer} %{time_total}"),
-            f"{client_url}/etcdserverpb.KV/DeleteRange",
-        ],
-        input=DELETE_REQUEST_FRAME,
-        capture_output=True,
-        timeout=TIMEOUT_SECONDS,
-    )
-    if result.returncode != 0 or not result.stdout:  # A gRPC error has no body.
-        return None
-    request_time, response_time = map(float, result.stderr.split())
-    return response_time - request_time
