@@ -78,3 +78,7 @@ waybill_add_mutation(no_pending_head manifest record_builder_commits.cpp
   "edit->second->has_head()" "false")
 waybill_add_mutation(no_rising_version replica commit_chain.cpp
   "previous.commit_version + 1" "previous.commit_version")
+waybill_add_mutation(no_undecided_part_wait coordinator log_confirmation.cpp
+  "cursor.has_decided_parts() &&" "")
+waybill_add_mutation(no_log_suspicion coordinator log_confirmation.cpp
+  "rounds_[shard.id()] = {.first_index = record_index};" "")

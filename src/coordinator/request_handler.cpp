@@ -205,6 +205,10 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::HandleSync(proto::SyncReques
   }
   const auto command = [&](RecordBuilder& builder) {
     builder.AddSync(request);
+    if (request.is_log_suspect()) {
+      follower_.GetConfirmation().SuspectShards(*state_.GetTopology(), request.sender().node_id(),
+                                                builder.GetIndex());
+    }
     return true;
   };
   const Urgency urgency = is_periodic ? Urgency::kDelayable : Urgency::kImmediate;
@@ -214,8 +218,8 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::HandleSync(proto::SyncReques
   // A request for one shard says nothing about the positions of the sender's other replicas.
   const bool has_all_cursors =
       is_periodic || request.should_omit_large_updates() || request.cursors_size() != 1;
-  if (const proto::Process* sender = FindSender(request.sender()); sender && has_all_cursors) {
-    follower_.GetConfirmation().AddWitness(*state_.GetTopology(), sender->id());
+  if (has_all_cursors && !request.is_log_suspect() && FindSender(request.sender()) != nullptr) {
+    follower_.GetConfirmation().AddWitness(*state_.GetTopology(), request);
   }
   co_return co_await MakeSyncResponse(request, true);
 }
@@ -319,7 +323,7 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::MakeSyncResponse(
     const bool has_room = request.should_omit_large_updates()
                               ? !UpdatePacer::IsLarge(total_size + size)
                               : total_size < kMaxSyncUpdateSize || size == 0;
-    is_included.push_back(has_room && follower_.GetConfirmation().IsConfirmed(cursor.shard_id()));
+    is_included.push_back(has_room && follower_.GetConfirmation().IsChecked(cursor.shard_id()));
     if (is_included.back()) total_size += size;
   }
   CO_RETURN_IF_ERROR(co_await AdmitUpdate(request.sender(), total_size));
@@ -327,6 +331,7 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::MakeSyncResponse(
   proto::SyncResponse response;
   FillHeader(response.mutable_header());
   response.set_is_current(is_current);
+  if (request.is_log_suspect()) response.set_log_index(state_.GetIndex());
   const Topology& topology = *state_.GetTopology();
   if (request.mode() == proto::SYNC_MODE_PERIODIC) {
     FillWallTime(node_tracker_, topology, clock_, response);

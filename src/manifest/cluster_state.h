@@ -16,6 +16,9 @@
 
 namespace waybill {
 
+// A replica of release 3 would serve an unconfirmed shard, and quarantine its undecided parts.
+inline constexpr Feature kUndecidedPartsFeature{"reinserting undecided parts", 4};
+
 // The result of applying the coordinators' log up to one record. Performs no I/O.
 class ClusterState {
  public:
@@ -48,6 +51,8 @@ class ClusterState {
   uint64_t GetEntryDigest() const { return entry_digest_; }
   const std::string& GetFreezeReason() const { return freeze_reason_; }
   const std::vector<ShardId>& GetUnconfirmedShardIds() const { return unconfirmed_shard_ids_; }
+  // Whether the manifest may lack acknowledged rows that its replicas have yet to insert again.
+  bool MayLackUndecidedParts(ShardId shard_id) const;
   proto::LogPosition GetPosition() const { return GetPositionAt(index_); }
   // index is that of an applied record.
   proto::LogPosition GetPositionAt(LogIndex index) const;

@@ -137,8 +137,14 @@ Status ClusterState::FillUpdate(const proto::ShardCursor& cursor,
   }
   // The replica starts the successors at this position, and they may have later edits.
   *update->mutable_position() = GetPositionAt(is_replaced ? version : index_);
+  update->set_is_unconfirmed(MayLackUndecidedParts(cursor.shard_id()));
   shard->FillUpdate(cursor.version(), update);
   return OkStatus();
+}
+
+bool ClusterState::MayLackUndecidedParts(ShardId shard_id) const {
+  return std::ranges::binary_search(unconfirmed_shard_ids_, shard_id) &&
+         topology_->HasFeature(kUndecidedPartsFeature);
 }
 
 size_t ClusterState::GetUpdateSize(const proto::ShardCursor& cursor) const {

@@ -37,6 +37,8 @@ class RecordBuilder {
   RecordBuilder(const ClusterState& state, std::vector<const RecordBuilder*> predecessors,
                 uint64_t previous_checksum);
 
+  LogIndex GetIndex() const { return index_; }
+
   // Has no effect if the state or this record already has a topology.
   void AddInitialTopology(const proto::Topology& topology);
   // The value is false if the expected incarnation is wrong.

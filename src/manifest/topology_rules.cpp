@@ -228,8 +228,11 @@ class ShardChangePlanner {
                      claim);
   }
 
-  // Until the restore ends, a quarantine may hold the only copy of an acknowledged event.
-  static Status CheckNotRestoring(const proto::Shard& shard) {
+  // Until the restore ends, an unlisted part may hold the only copy of an acknowledged event.
+  Status CheckNotRestoring(const proto::Shard& shard) const {
+    if (state_.MayLackUndecidedParts(shard.id())) {
+      return MakeError(StatusCode::kFailedPrecondition, "shard {} is unconfirmed", shard.id());
+    }
     if (shard.restoring_replica_ids().empty()) return OkStatus();
     return MakeError(StatusCode::kFailedPrecondition, "shard {} is being restored after a recovery",
                      shard.id());

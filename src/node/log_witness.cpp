@@ -1,8 +1,11 @@
 #include "node/log_witness.h"
 
 #include <algorithm>
+#include <limits>
 #include <set>
 
+#include "storage/file_operations.h"
+#include "storage/layout.h"
 #include "storage/store_recovery.h"
 
 namespace waybill {
@@ -12,16 +15,84 @@ constexpr Duration kReportTimeout = 250ms;
 // Below the timeout of the coordinator's call.
 constexpr Duration kStorageTimeout = 2s;
 constexpr Duration kRefreshInterval = 100ms;
+constexpr Duration kSuspicionRetryDelay = 50ms;
+// An empty file in the data directory. It exists while the node has a suspicion to report.
+constexpr std::string_view kMarkerFileName = "LOG_SUSPECT";
+constexpr LogIndex kNoTrustedIndex = std::numeric_limits<LogIndex>::max();
 
 }  // namespace
 
 void LogWitness::AddMethods(RpcServer& server) {
   server.AddMethod(kLogEvidenceMethod, [this](const proto::LogEvidenceRequest& request) {
-    return HandleRequest(request.should_describe_parts());
+    return HandleRequest(request);
   });
   server.AddMethod(kReportEndedRunMethod, [this](proto::LogEvidence evidence) {
     return HandleEndedRun(std::move(evidence));
   });
+}
+
+void LogWitness::Start(NodeContext& context, CoordinatorClient& coordinators) {
+  context_ = &context;
+  context.min_trusted_index = kNoTrustedIndex;
+  tasks_.Spawn(ReportSuspicions(coordinators));
+}
+
+Task<Status> LogWitness::SuspectLog() {
+  if (is_changing_marker_) co_return absl::UnavailableError("the marker file is being changed");
+  if (context_ == nullptr && journals_ == nullptr) {
+    co_return absl::UnavailableError("the node is starting");
+  }
+  ++suspicion_count_;
+  if (context_ != nullptr) context_->min_trusted_index = kNoTrustedIndex;
+  const Future<Status> result;
+  tasks_.Spawn(WriteMarker(result));  // It outlives a cancelled request.
+  co_return co_await result.TakeValue();
+}
+
+Task<> LogWitness::WriteMarker(Future<Status> result) {
+  is_changing_marker_ = true;
+  auto write_marker = [&file_system = runtime_.file_system, path = data_directory_] {
+    return ReplaceFileDurably(file_system, path, kMarkerFileName, "");
+  };
+  Status status = co_await RunOnWorker(runtime_.workers, Lane::kMetadata, std::move(write_marker));
+  is_changing_marker_ = false;
+  suspicion_changed_.NotifyAll();
+  result.SetValue(std::move(status));
+}
+
+Task<> LogWitness::ReportSuspicions(CoordinatorClient& coordinators) {
+  FileSystem& file_system = runtime_.file_system;
+  const std::string path = JoinPath(data_directory_, kMarkerFileName);
+  const Status read_status = co_await RunOnWorker(
+      runtime_.workers, Lane::kMetadata,
+      [&file_system, path] { return ReadFileContents(file_system, path).status(); });
+  if (!absl::IsNotFound(read_status)) ++suspicion_count_;
+  if (suspicion_count_ == 0) context_->min_trusted_index = 0;
+  while (true) {
+    while (reported_suspicion_count_ == suspicion_count_ || is_changing_marker_) {
+      co_await suspicion_changed_.Wait();
+    }
+    const uint64_t count = suspicion_count_;
+    proto::SyncRequest request;
+    request.mutable_sender()->set_node_id(context_->node_id);
+    request.mutable_sender()->set_incarnation(context_->incarnation);
+    request.set_mode(proto::SYNC_MODE_IMMEDIATE);
+    request.set_topology_version(context_->topology->GetVersion());
+    request.set_is_log_suspect(true);
+    const auto response = co_await coordinators.Call(kSyncMethod, std::move(request));
+    if (!response.ok() || count != suspicion_count_) {
+      co_await SleepFor(runtime_.clock, kSuspicionRetryDelay);
+      continue;
+    }
+    reported_suspicion_count_ = count;
+    context_->min_trusted_index = response->log_index();
+    is_changing_marker_ = true;
+    // A marker that remains only makes the next run report again.
+    co_await RunOnWorker(runtime_.workers, Lane::kMetadata, [&file_system, path] {
+      return RemoveFileIfPresent(file_system, path).ok();
+    });
+    is_changing_marker_ = false;
+  }
 }
 
 Task<> LogWitness::ReportEndOfRun() {
@@ -55,9 +126,8 @@ Task<StatusOr<proto::ReportEndedRunResponse>> LogWitness::HandleEndedRun(
     co_return response;
   }
   ended_runs_[evidence.node_id()] = evidence;
-  // Only a coordinator uses this node's id, and one of release 2 names no topology.
-  if (evidence.node_id() == context_->node_id && evidence.has_topology() &&
-      !evidence.positions().empty()) {
+  // Only a coordinator uses this node's id.
+  if (evidence.node_id() == context_->node_id && !evidence.positions().empty()) {
     CO_RETURN_IF_ERROR(
         co_await StorePosition(evidence.positions(0), evidence.topology().version()));
     response.set_is_stored(true);
@@ -84,7 +154,16 @@ Task<Status> LogWitness::StorePosition(proto::LogPosition position, LogIndex top
   co_return absl::ResourceExhaustedError("the write of TOPOLOGY has not finished");
 }
 
-Task<StatusOr<proto::LogEvidence>> LogWitness::HandleRequest(bool should_describe_parts) {
+Task<StatusOr<proto::LogEvidence>> LogWitness::HandleRequest(proto::LogEvidenceRequest request) {
+  if (request.should_suspect_log()) CO_RETURN_IF_ERROR(co_await SuspectLog());
+  CO_ASSIGN_OR_RETURN(proto::LogEvidence evidence,
+                      co_await CollectEvidence(request.should_describe_parts()));
+  evidence.set_is_log_suspect(request.should_suspect_log() &&
+                              reported_suspicion_count_ != suspicion_count_);
+  co_return evidence;
+}
+
+Task<StatusOr<proto::LogEvidence>> LogWitness::CollectEvidence(bool should_describe_parts) {
   if (context_ != nullptr) {
     proto::LogEvidence evidence = CollectLiveEvidence();
     for (const auto& [id, run] : ended_runs_) *evidence.add_ended_runs() = run;

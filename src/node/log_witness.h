@@ -4,14 +4,15 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/coordinator_client.h"
 #include "gateway/topology_watcher.h"
 #include "recovery/topology_keeper.h"
 #include "rpc/rpc_server.h"
 
 namespace waybill {
 
-// Tells an etcd launcher what this node has seen of the coordinators' log, and stores the position
-// of each change by an operator.
+// Tells an etcd launcher what this node has seen of the coordinators' log, keeps the promise of
+// LogEvidenceRequest.should_suspect_log, and stores the position of each change by an operator.
 class LogWitness {
  public:
   LogWitness(Runtime& runtime, TopologyKeeper& keeper, TopologyWatcher& watcher,
@@ -25,14 +26,20 @@ class LogWitness {
 
   // journals is set while the node waits to register, and otherwise null.
   void SetJournals(const std::vector<RecoveredJournal>* journals) { journals_ = journals; }
-  void Start(NodeContext& context) { context_ = &context; }
+  void Start(NodeContext& context, CoordinatorClient& coordinators);
 
   // For a node that acknowledges nothing more. If it has created a part of unknown outcome, it
   // leaves its evidence with the other replicas, because its next run could not provide it.
   Task<> ReportEndOfRun();
 
  private:
-  Task<StatusOr<proto::LogEvidence>> HandleRequest(bool should_describe_parts);
+  Task<StatusOr<proto::LogEvidence>> HandleRequest(proto::LogEvidenceRequest request);
+  Task<StatusOr<proto::LogEvidence>> CollectEvidence(bool should_describe_parts);
+  Task<Status> SuspectLog();
+  Task<> WriteMarker(Future<Status> result);
+  // Has a coordinator make the node's shards unconfirmed after each call of SuspectLog, also one of
+  // an earlier run.
+  Task<> ReportSuspicions(CoordinatorClient& coordinators);
   Task<StatusOr<proto::ReportEndedRunResponse>> HandleEndedRun(proto::LogEvidence evidence);
   Task<Status> StorePosition(proto::LogPosition position, LogIndex topology_version);
   proto::LogEvidence CollectLiveEvidence() const;
@@ -44,6 +51,11 @@ class LogWitness {
   const std::vector<RecoveredJournal>* journals_ = nullptr;
   NodeContext* context_ = nullptr;
   std::map<NodeId, proto::LogEvidence> ended_runs_;
+  uint64_t suspicion_count_ = 0;
+  uint64_t reported_suspicion_count_ = 0;
+  bool is_changing_marker_ = false;
+  Signal suspicion_changed_;
+  TaskScope tasks_;
 };
 
 }  // namespace waybill

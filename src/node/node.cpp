@@ -15,6 +15,7 @@
 #include "node/missing_data.h"
 #include "node/node_metrics.h"
 #include "node/segment_skip.h"
+#include "node/undecided_parts.h"
 #include "query/query_service.h"
 #include "recovery/shard_restore.h"
 #include "recovery/survey_service.h"
@@ -293,7 +294,7 @@ class Node::Implementation {
                     {[this](ShardState& shard) { StartShardTasks(shard); },
                      [this](const JournalIdentity&) { return keeper_.WaitUntilStored(); }},
                     std::move(recovered.journals));
-    witness_.Start(*context_);
+    witness_.Start(*context_, coordinators_);
     if (options_.should_preconnect)
       tasks_.Spawn(PreconnectPeers(runtime_, topology_watcher_, rpc_));
     tasks_.Spawn(RestoreEarlierEpochs(
@@ -328,6 +329,8 @@ class Node::Implementation {
 
   void StartShardTasks(ShardState& shard) {
     shard.Spawn(keeper_.MarkWhenIntact(shard));
+    shard.Spawn(ReinsertUndecidedParts(*context_, shard, MakeRestoreWriter(),
+                                       [this] { replicas_.RequestSync(); }));
     const ReplicaId replica_id = shard.GetReplicaId();
     if (!IsRestoringReplica(*topology_->FindShard(shard.GetShardId()), replica_id)) return;
     if (!keeper_.IsIntactWithin(shard.GetHashRange())) {

@@ -54,6 +54,9 @@ struct NodeContext {
   std::vector<ShardState*> shard_states;
   // Whether a part from an earlier run is neither known to a replica nor quarantined yet.
   bool has_unassigned_parts = false;
+  // A manifest from before this record may lack acknowledged rows although it is confirmed. Set by
+  // LogWitness.
+  LogIndex min_trusted_index = 0;
   bool is_disk_failed = false;  // According to the node's disk probe.
   bool is_disk_hung = false;    // That probe has timed out.
   ReplicaCounters counters;

@@ -42,6 +42,7 @@ ReconciliationPlan PlanReconciliation(const ShardState& state, const Topology& t
     const bool is_expired = entry.part.IsExpired(state.GetCutoff());
     if (CanStillCommit(part, state, topology) && (!is_expired || part.has_seen_all_edits)) continue;
     if (part.state == UnlistedPart::State::kPendingInsert && !is_expired) {
+      if (!state.IsConfirmed()) continue;
       plan.parts_to_quarantine.emplace_back(id, part.has_seen_all_edits
                                                     ? QuarantineReason::kUncommitted
                                                     : QuarantineReason::kUnknown);

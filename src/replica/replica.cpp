@@ -124,9 +124,12 @@ Task<Status> Replica::WaitUntilFresh(const proto::ReadOptions& options) {
                               ? is_current || has_fallback
                               : consistency == proto::CONSISTENCY_STALE ||
                                     state_.GetFreshTime() >= arrival_time - kMaxStaleness;
-    if (covers_token && is_fresh) co_return OkStatus();
+    const bool needs_confirmation =
+        consistency != proto::CONSISTENCY_STALE && state_.IsUnconfirmed();
+    if (covers_token && is_fresh && !needs_confirmation) co_return OkStatus();
 
     if (now >= deadline) {
+      if (needs_confirmation) co_return MakeUnconfirmedError();
       co_return MakeError(StatusCode::kUnavailable,
                           "the replica of shard {} cannot confirm that it is up to date: {}",
                           state_.GetShardId(),
@@ -145,6 +148,21 @@ Task<Status> Replica::WaitUntilFresh(const proto::ReadOptions& options) {
     co_await state_.GetChangeSignal().WaitUntil(context_.runtime.clock,
                                                 std::min(deadline, now + kAgreementDelay));
   }
+}
+
+Task<Status> Replica::WaitUntilConfirmed() {
+  co_await state_.GetChangeSignal().WaitUntil(
+      context_.runtime.clock, context_.GetTime() + kFreshnessTimeout,
+      [this] { return !state_.IsUnconfirmed() || state_.IsRetired(); });
+  CO_RETURN_IF_ERROR(state_.CheckServing());
+  co_return state_.IsUnconfirmed() ? MakeUnconfirmedError() : OkStatus();
+}
+
+Status Replica::MakeUnconfirmedError() const {
+  return MakeError(StatusCode::kUnavailable,
+                   "shard {} is unconfirmed until its replicas have reinserted their undecided "
+                   "parts: local_part_count={}",
+                   state_.GetShardId(), state_.ListUndecidedParts().size());
 }
 
 void Replica::ExcludeExpiredTimes(TimeRange& time_range) const {

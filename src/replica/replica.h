@@ -41,6 +41,8 @@ class Replica {
   Task<StatusOr<proto::WriteResponse>> HandleWrite(proto::WriteRequest request) {
     return writer_.HandleWrite(std::move(request));
   }
+  // Waits briefly while ShardState::IsUnconfirmed.
+  Task<Status> WaitUntilConfirmed();
   proto::ListPartsResponse ListParts() const;
   Status MakeRestoringError() const;
 
@@ -55,6 +57,7 @@ class Replica {
   }
 
  private:
+  Status MakeUnconfirmedError() const;
   Task<Status> FillResponse(proto::HeartbeatRequest request, proto::HeartbeatResponse& response);
   Task<Status> FillResponse(proto::ReplicateRequest request, proto::HoldResponse& response);
   Task<Status> FillResponse(proto::ConfirmRowsRequest request, proto::HoldResponse& response);

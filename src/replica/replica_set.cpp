@@ -23,18 +23,6 @@ bool HasUndecidedParts(const ShardState* state) {
          });
 }
 
-// What an operator can change without an edit of any manifest, a shard or a key.
-std::string SerializeOperatorState(const proto::Topology& topology) {
-  proto::Topology state;
-  *state.mutable_settings() = topology.settings();
-  *state.mutable_drained_node_ids() = topology.drained_node_ids();
-  state.mutable_retention()->set_revision(topology.retention().revision());
-  for (const proto::Process& process : topology.processes()) {
-    if (process.role() == proto::ROLE_REMOVED) state.add_processes()->set_id(process.id());
-  }
-  return state.SerializeAsString();
-}
-
 }  // namespace
 
 // The session and the replicas refer to each other.
@@ -74,16 +62,8 @@ void ReplicaSet::Start(NodeContext& context, CoordinatorClient& coordinators,
                        std::vector<RecoveredJournal> journals) {
   context_ = &context;
   callbacks.on_topology = [this, set_topology = callbacks.on_topology](proto::Topology message) {
-    // The stored topology of cluster version 1 has no position, so the journals are the witnesses.
-    const bool needs_witness =
-        !context_->topology->HasFeature(kLogConfirmationFeature) &&
-        SerializeOperatorState(message) != SerializeOperatorState(context_->topology->GetMessage());
     set_topology(std::move(message));
     lifecycle_->FollowTopology();
-    if (!needs_witness) return;
-    for (const auto& replica : lifecycle_->GetAssignedReplicas()) {
-      if (replica->IsStarted()) replica->GetState().RewriteJournal();
-    }
   };
   session_.emplace(context, coordinators, std::move(callbacks));
   lifecycle_.emplace(context, *session_, std::move(hooks));
@@ -92,6 +72,11 @@ void ReplicaSet::Start(NodeContext& context, CoordinatorClient& coordinators,
 
 void ReplicaSet::RequestTopology() {
   if (session_) session_->RequestTopology();
+}
+
+void ReplicaSet::RequestSync() {
+  // On a coarse clock, the last request may have the current timestamp.
+  session_->RequestCurrentTime(context_->GetTime() + 1ns);
 }
 
 Task<> ReplicaSet::WaitForTopology(LogIndex version) {
@@ -141,7 +126,7 @@ Task<> ReplicaSet::StopReplicas() {
 
 bool ReplicaSet::IsReady() const {
   return CheckServing().ok() && std::ranges::all_of(ListStates(), [](const ShardState* state) {
-           return state->IsCaughtUp() || state->IsSeeding();
+           return (state->IsCaughtUp() && state->WasEverConfirmed()) || state->IsSeeding();
          });
 }
 
@@ -216,6 +201,9 @@ Task<StatusOr<proto::WriteResponse>> ReplicaSet::HandleWrite(proto::WriteRequest
   // An acknowledged event that is not restored yet would be counted as new.
   if (replica->GetState().IsRestoring() && !request.is_restore()) {
     co_return replica->MakeRestoringError();
+  }
+  if (replica->GetState().IsUnconfirmed() && !request.is_restore()) {
+    CO_RETURN_IF_ERROR(co_await replica->WaitUntilConfirmed());
   }
   co_return co_await replica->HandleWrite(std::move(request));
 }

@@ -27,12 +27,14 @@ class ReplicaSet : public SnapshotProvider {
              std::vector<RecoveredJournal> journals);
   // Asks a coordinator for its topology soon.
   void RequestTopology();
+  // Sends the replicas' cursors to a current coordinator soon. Call it only after Start.
+  void RequestSync();
   // The first step of a graceful stop: it makes other replicas write and merge, if any can.
   Task<> HandOverRoles();
   // The last step: it leaves no part of unknown outcome, which a restart would quarantine.
   Task<> StopReplicas();
 
-  // Whether every replica that is not seeding has caught up.
+  // Whether every replica that is not seeding has caught up with a confirmed manifest.
   bool IsReady() const;
   // Those of the assigned replicas. They may be destroyed at the next suspension.
   std::vector<ShardState*> ListStates() const;

@@ -54,6 +54,7 @@ void ShardState::SucceedShards(std::span<const ShardState* const> predecessors,
   for (const ShardState* predecessor : predecessors) {
     manifests.push_back(&predecessor->manifest_);
     is_caught_up_ &= predecessor->is_caught_up_;
+    was_ever_confirmed_ |= predecessor->was_ever_confirmed_;
     current_time_ = std::min(current_time_, predecessor->current_time_);
     agreement_time_ = std::min(agreement_time_, predecessor->agreement_time_);
   }
@@ -76,13 +77,18 @@ void ShardState::FillCursor(proto::ShardCursor* cursor) const {
   cursor->set_shard_id(shard_id_);
   cursor->set_version(GetVersion());
   *cursor->mutable_position() = position_;
+  cursor->set_has_decided_parts(is_unconfirmed_ && journal_ && !context_.has_unassigned_parts &&
+                                ListUndecidedParts().empty());
 }
 
 void ShardState::ApplyUpdate(const proto::ManifestUpdate& update) {
   if (update.version() <= GetVersion() && update.position().index() <= GetKnownIndex()) return;
+  // Its edits may apply although the position does not advance.
+  is_unconfirmed_ |= update.is_unconfirmed();
   const auto advance_position = [&] {
     if (update.version() == GetVersion() && update.position().index() > GetKnownIndex()) {
       position_ = update.position();
+      is_unconfirmed_ = update.is_unconfirmed();
     }
   };
   if (journal_) journal_->SetFormat(context_.topology->GetFormats().metadata);
@@ -178,6 +184,7 @@ void ShardState::FillUpdate(LogIndex known_version, proto::ManifestUpdate* updat
   update->set_shard_id(shard_id_);
   update->set_version(GetVersion());
   *update->mutable_position() = position_;
+  update->set_is_unconfirmed(is_unconfirmed_);
   auto edit = std::ranges::lower_bound(recent_edits_, known_version, {},
                                        &proto::ShardEdit::previous_version);
   if (edit == recent_edits_.end() || edit->previous_version() != known_version) return;
@@ -231,8 +238,9 @@ void ShardState::MarkCaughtUp() {
 
 void ShardState::MarkCurrent(TimePoint time) {
   // The successors of a retired shard may have edits.
-  if (is_retired_) return;
+  if (is_retired_ || !IsPositionTrusted()) return;
   current_time_ = std::max(current_time_, time);
+  was_ever_confirmed_ |= !is_unconfirmed_;
   // The restored rows were committed before the topology that says so.
   if (is_restoring_ && GetKnownIndex() >= context_.topology->GetVersion()) {
     is_restoring_ = !context_.topology->FindShard(shard_id_)->restoring_replica_ids().empty();
@@ -284,7 +292,8 @@ void ShardState::FillReport(proto::ReplicaReport* report) const {
   report->set_membership_version(membership_version_);
   const TimePoint cutoff = context_.GetTime() - kMissingReportDelay;
   // A replica that was cut off does not know yet what it lacks.
-  report->set_is_caught_up(is_caught_up_ && (is_retired_ || GetFreshTime() >= cutoff));
+  report->set_is_caught_up(is_caught_up_ && !is_unconfirmed_ &&
+                           (is_retired_ || GetFreshTime() >= cutoff));
   report->set_is_seeded(is_seeded_ && IsSeeding() && seeded_witness_.replica_id() != 0 &&
                         !is_seeded_report_blocked_);
   if (report->is_seeded()) *report->mutable_seeded_witness() = seeded_witness_;

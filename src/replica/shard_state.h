@@ -27,6 +27,7 @@ struct UnlistedPart {
   std::vector<PartId> inputs;
   // False if this process skipped edits, one of which may have committed the part.
   bool has_seen_all_edits = true;
+  bool is_reinserted = false;  // Since the shard became unconfirmed.
 };
 
 // What one replica knows of its shard's manifest, and which of the parts it holds.
@@ -164,6 +165,15 @@ class ShardState {
   // The manifest has every write that was acknowledged before this time.
   TimePoint GetFreshTime() const { return std::max(current_time_, agreement_time_); }
   void MarkAgreed(TimePoint time);
+  // True while the log may be an old copy that lacks the commit of an undecided part. The replica
+  // then serves only stale reads, and inserts the rows of its own such parts again.
+  bool IsUnconfirmed() const { return is_unconfirmed_; }
+  // Whether an insert part that the manifest lacks has not been acknowledged.
+  bool IsConfirmed() const { return !is_unconfirmed_ && IsPositionTrusted(); }
+  bool WasEverConfirmed() const { return was_ever_confirmed_; }
+  // The stored insert parts that are neither known to have committed nor reinserted.
+  std::vector<PartId> ListUndecidedParts() const;
+  void MarkReinserted(PartId id);
   // True after a recovery, while the manifest may lack acknowledged events.
   bool IsRestoring() const { return is_restoring_; }
   void SetUnrestoredEntryCount(uint64_t count) { unrestored_entry_count_ = count; }
@@ -191,6 +201,7 @@ class ShardState {
   Task<> WaitForSync(PartId id, std::shared_ptr<const StoredPart> stored);
   ManifestEntry MakeUnlistedEntry(const PartInfo& info) const;
   bool IsSharedPart(PartId id) const;
+  bool IsPositionTrusted() const { return GetKnownIndex() >= context_.min_trusted_index; }
   LogIndex ComputeCompleteVersion() const;
 
   NodeContext& context_;
@@ -230,6 +241,8 @@ class ShardState {
   uint64_t unreadable_part_count_ = 0;
   TimePoint merge_stall_end_time_ = TimePoint::min();
   Status write_error_;
+  bool is_unconfirmed_ = false;
+  bool was_ever_confirmed_ = false;
   bool is_restoring_;
   uint64_t unrestored_entry_count_ = 0;
   uint64_t restored_row_count_ = 0;

@@ -180,6 +180,24 @@ void ShardState::AddRecoveredPart(const PartInfo& info, bool is_retired) {
       .has_seen_all_edits = false};
 }
 
+std::vector<PartId> ShardState::ListUndecidedParts() const {
+  std::vector<PartId> ids;
+  for (const auto& [id, part] : unlisted_parts_) {
+    if (part.state == UnlistedPart::State::kPendingInsert && !part.is_reinserted &&
+        context_.store.HasPart(id)) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
+void ShardState::MarkReinserted(PartId id) {
+  const auto part = unlisted_parts_.find(id);
+  if (part == unlisted_parts_.end()) return;
+  part->second.is_reinserted = true;
+  part->second.has_seen_all_edits = false;  // A lost record may have committed it.
+}
+
 void ShardState::AddRetiredPart(const ManifestEntry& entry) {
   if (IsKnownPart(entry.part.id)) return;
   UnlistedPart& part = unlisted_parts_[entry.part.id] = {.entry = entry};

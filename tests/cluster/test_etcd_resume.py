@@ -113,7 +113,7 @@ def test_old_disk_needs_a_remedy(cluster, members, remedy):
     assert_cluster_stores(cluster, events)
 
 
-def test_positions_alone_are_no_proof(cluster, members):
+def test_two_members_resume_without_commits_that_no_position_shows(cluster, members):
     """Every node loses the end of its journal, as in a power loss, and keeps the synced parts."""
     node_names = list(cluster.list_processes("node"))
     cluster.run_command("local", "stop", *node_names)
@@ -131,10 +131,31 @@ def test_positions_alone_are_no_proof(cluster, members):
         path.write_bytes(contents)
 
     cluster.start_processes("etcd-1", "etcd-2", "coordinator-1", "coordinator-2", *node_names)
-    wait_for_remedy(cluster, "may have acknowledged before it restarted")
-    assert members.is_launcher("etcd-1") and members.is_launcher("etcd-2")
+    api = cluster.get_api()
+    wait_until(api.is_ready, "the readiness of a node")
+    assert_stored_once(api.export_events(), events)
     cluster.bring_up()
     assert_cluster_stores(cluster, events)
+
+
+def test_two_members_resume_after_a_writer_crashed_during_a_commit(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    api = cluster.get_api()
+    api.save_events(make_batch(1))
+    writer_name = cluster.get_status()["shards"][0]["writer"]
+    cluster.kill_processes("etcd-0", "etcd-1")
+    api.post_events(make_batch(1))
+    cluster.kill_processes(writer_name)
+    cluster.start_processes("etcd-1", writer_name)
+
+    def get_outcome():
+        status = cluster.run_json_command("status", expected_exit_code=None)
+        if "may have acknowledged" in json.dumps(status):
+            return "no proof"
+        return not status.get("coordinator_error", "unknown") and "resumed"
+
+    assert wait_until(get_outcome, "a proof or its failure") == "resumed"
 
 
 def test_two_members_do_not_resume_without_an_acknowledged_operation(new_cluster):

@@ -1,9 +1,7 @@
 """Known issues of etcd and `recover`. The README describes them."""
 
-import json
 import time
 
-from harness.api import build_timeline_path
 from harness.certificates import connect_to, is_etcd_answering, issue_expiring_identity
 from harness.credentials import Credentials
 from harness.etcd import erase_etcd, send_request
@@ -13,32 +11,10 @@ from harness.events import make_batch
 from harness.known_issues import mark_known_issue
 from harness.log_rollback import (
     CONTROL_NAMES,
-    lose_write_without_a_witness,
     roll_back_both_holders,
 )
 from harness.single_shard import NODE_NAMES, save_merged_part
 from harness.waiting import wait_until
-
-
-@mark_known_issue("nothing shows that the absent member did not commit the writer's last part")
-def test_two_members_resume_after_a_writer_crashed_during_a_commit(new_cluster):
-    cluster = new_cluster
-    cluster.bring_up("--shards", 1)
-    api = cluster.get_api()
-    api.save_events(make_batch(1))
-    writer_name = cluster.get_status()["shards"][0]["writer"]
-    cluster.kill_processes("etcd-0", "etcd-1")
-    api.post_events(make_batch(1))
-    cluster.kill_processes(writer_name)
-    cluster.start_processes("etcd-1", writer_name)
-
-    def get_outcome():
-        status = cluster.run_json_command("status", expected_exit_code=None)
-        if "may have acknowledged" in json.dumps(status):
-            return "no proof"
-        return not status.get("coordinator_error", "unknown") and "resumed"
-
-    assert wait_until(get_outcome, "a proof or its failure") == "resumed"
 
 
 @mark_known_issue("the timeouts, and etcd's election timeout, grow only after failures")
@@ -70,16 +46,6 @@ def test_recover_succeeds_after_a_power_loss_of_release_1_nodes(new_cluster):
     erase_etcd(cluster)
     cluster.start_processes(*NODE_NAMES)
     cluster.run_command("recover")
-
-
-@mark_known_issue("no disk shows that the part had committed")
-def test_strong_read_notices_a_restored_log_beside_lost_journal_entries(new_cluster):
-    cluster = new_cluster
-    cluster.bring_up("--shards", 1)
-    events, _ = lose_write_without_a_witness(cluster)
-    path = build_timeline_path(events[0]["shipment_id"])
-    response = cluster.get_api().send_request("GET", path, consistency="strong")
-    assert response.status_code != 200 or len(response.parse_json()["events"]) == len(events)
 
 
 @mark_known_issue("the supervisor compares the members' states only once a second")

@@ -77,6 +77,14 @@ def assert_restored_log_is_not_served(cluster, should_start_empty):
     assert api.save_events(make_batch(1))["token"] > token
 
 
+def test_strong_read_notices_a_restored_log_beside_lost_journal_entries(cluster):
+    events, _ = lose_write_without_a_witness(cluster)
+    path = build_timeline_path(events[0]["shipment_id"])
+    response = cluster.get_api().send_request("GET", path, consistency="strong")
+    assert response.status_code == 200
+    assert len(response.parse_json()["events"]) == len(events)
+
+
 def test_token_of_a_lost_history_is_refused_until_a_recovery(cluster):
     events, token = lose_write_without_a_witness(cluster)
     api, path = cluster.get_api(), build_timeline_path(events[0]["shipment_id"])

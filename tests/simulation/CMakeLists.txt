@@ -82,4 +82,20 @@ foreach(mutation undated_reply undated_heartbeat)
     PASS_REGULAR_EXPRESSION "wrong cluster time")
 endforeach()
 
+# Passes only if the mutation makes a read in the named UndecidedPartsTest lack an event.
+function(waybill_add_undecided_parts_mutation_test mutation test_name)
+  add_executable(simulated_recovery_test_${mutation}
+    recovery_tests/recovery_fixture.cpp recovery_tests/undecided_parts_test.cpp)
+  target_link_libraries(simulated_recovery_test_${mutation} PRIVATE
+    mutation_${mutation} waybill_simulated_cluster GTest::gmock GTest::gtest_main)
+  set_target_properties(simulated_recovery_test_${mutation} PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+  add_test(NAME simulator_detects_${mutation}
+    COMMAND simulated_recovery_test_${mutation} --gtest_fail_fast --gtest_filter=*.${test_name}/*)
+  set_tests_properties(simulator_detects_${mutation} PROPERTIES
+    PASS_REGULAR_EXPRESSION "a read lacks an acknowledged event")
+endfunction()
+
+waybill_add_undecided_parts_mutation_test(no_undecided_part_wait OldLogAfterThePowerLossOfASite)
+waybill_add_undecided_parts_mutation_test(no_log_suspicion SuspectLogUnderRunningCoordinators)
+
 add_subdirectory(mixed_version)

@@ -91,7 +91,7 @@ const proto::Topology& FindLatestTopology(const Answers& answers) {
   return latest == answers.end() ? proto::Topology::default_instance() : latest->topology();
 }
 
-Status CheckLogIsComplete(const etcd::LogTail& tail, const Answers& answers) {
+Status CheckPositionsAreInLog(const etcd::LogTail& tail, const Answers& answers) {
   if (tail.history().empty()) return absl::UnavailableError("no member has recent records");
   const proto::Topology& topology = FindLatestTopology(answers);
   const auto is_contained = [&](const auto& run) { return ContainsSeenRecords(tail, run); };
@@ -102,7 +102,13 @@ Status CheckLogIsComplete(const etcd::LogTail& tail, const Answers& answers) {
                        GetNodeName(topology, answer.node_id()));
     }
   }
-  RETURN_IF_ERROR(CheckEveryNodeAnswered(topology, answers));
+  return CheckEveryNodeAnswered(topology, answers);
+}
+
+Status CheckCanResume(const etcd::LogTail& tail, const Answers& answers) {
+  RETURN_IF_ERROR(CheckPositionsAreInLog(tail, answers));
+  if (std::ranges::all_of(answers, &proto::LogEvidence::is_log_suspect)) return OkStatus();
+  const proto::Topology& topology = FindLatestTopology(answers);
   const PartAccounts accounts(tail, topology, answers);
   for (const proto::LogEvidence& answer : answers) {
     for (const proto::PartId& id : answer.undecided_part_ids()) {

@@ -13,6 +13,17 @@ namespace {
 constexpr Duration kEvidenceTimeout = 10s;
 constexpr size_t kMaxAddressCount = 16'384;
 
+// Returns the error of the last tail if check fails for all.
+Status CheckAnyTail(decltype(CheckCanResume) check, const std::vector<etcd::LogTail>& tails,
+                    const std::vector<proto::LogEvidence>& answers) {
+  Status status;
+  for (const etcd::LogTail& tail : tails) {
+    status = check(tail, answers);
+    if (status.ok()) break;
+  }
+  return status;
+}
+
 }  // namespace
 
 void LogVerifier::AddNodeAddress(std::string_view address) {
@@ -22,24 +33,28 @@ void LogVerifier::AddNodeAddress(std::string_view address) {
 }
 
 Task<Status> LogVerifier::VerifyAnyTail(std::vector<etcd::LogTail> tails) {
-  const std::vector<proto::LogEvidence> answers = co_await CollectEvidence();
-  for (const proto::Process& process : FindLatestTopology(answers).processes()) {
+  std::ranges::sort(tails, {}, &etcd::LogTail::last_index);  // The longest log gives the error.
+  const std::vector<proto::LogEvidence> answers = co_await CollectEvidence({});
+  const proto::Topology& topology = FindLatestTopology(answers);
+  for (const proto::Process& process : topology.processes()) {
     if (process.role() == proto::ROLE_NODE) AddNodeAddress(process.rpc_address());
   }
-  std::ranges::sort(tails, {}, &etcd::LogTail::last_index);  // The longest log gives the error.
-  Status status;
-  for (const etcd::LogTail& tail : tails) {
-    status = CheckLogIsComplete(tail, answers);
-    if (status.ok()) break;
+  const Status status = CheckAnyTail(CheckCanResume, tails, answers);
+  if (status.ok() || !kUndecidedPartsFeature.IsEnabledIn(topology.cluster_version()) ||
+      !CheckAnyTail(CheckPositionsAreInLog, tails, answers).ok()) {
+    co_return status;
   }
-  co_return status;
+  proto::LogEvidenceRequest request;
+  request.set_should_suspect_log(true);
+  co_return CheckAnyTail(CheckCanResume, tails, co_await CollectEvidence(std::move(request)));
 }
 
-Task<std::vector<proto::LogEvidence>> LogVerifier::CollectEvidence() {
+Task<std::vector<proto::LogEvidence>> LogVerifier::CollectEvidence(
+    proto::LogEvidenceRequest request) {
   std::vector<Task<StatusOr<proto::LogEvidence>>> calls;
   calls.reserve(node_addresses_.size());
   for (const std::string& address : node_addresses_) {
-    calls.push_back(rpc_.Call(kLogEvidenceMethod, {address}, {}, kEvidenceTimeout));
+    calls.push_back(rpc_.Call(kLogEvidenceMethod, {address}, request, kEvidenceTimeout));
   }
   std::vector<proto::LogEvidence> answers;
   for (auto& call : calls) {

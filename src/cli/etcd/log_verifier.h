@@ -20,11 +20,12 @@ class LogVerifier {
   // One node is enough, because its topology names the others.
   void AddNodeAddress(std::string_view address);
 
-  // Succeeds if CheckLogIsComplete does for any of tails, which is not empty.
+  // Succeeds if CheckCanResume does for any of tails, which is not empty. If only undecided parts
+  // prevent that, it makes the nodes suspect the log.
   Task<Status> VerifyAnyTail(std::vector<etcd::LogTail> tails);
 
  private:
-  Task<std::vector<proto::LogEvidence>> CollectEvidence();
+  Task<std::vector<proto::LogEvidence>> CollectEvidence(proto::LogEvidenceRequest request);
 
   RpcClient rpc_;
   std::set<std::string> node_addresses_;

@@ -54,9 +54,7 @@ class LogProofTest : public testing::Test {
   void AddUndecidedPart(NodeId holder_id, PartId id) {
     ToProto(id, GetAnswer(holder_id).add_undecided_part_ids());
   }
-  std::string GetError() const {
-    return std::string(GetMessage(CheckLogIsComplete(tail_, answers_)));
-  }
+  std::string GetError() const { return std::string(GetMessage(CheckCanResume(tail_, answers_))); }
 
   etcd::LogTail tail_;
   std::vector<proto::LogEvidence> answers_;
@@ -110,6 +108,19 @@ TEST_F(LogProofTest, PartsOnDiskCountOnceTwoReplicasHaveRestarted) {
   EXPECT_EQ(GetError(), "");
   GetAnswer(2).clear_incarnation();
   EXPECT_THAT(GetError(), HasSubstr("node-1 holds part"));
+}
+
+TEST_F(LogProofTest, SuspicionOfEveryNodeCoversPartsButNoPositions) {
+  AddUndecidedPart(2, MakePartId(1, 1));
+  GetAnswer(1).clear_incarnation();
+  EXPECT_EQ(CheckPositionsAreInLog(tail_, answers_), OkStatus());
+  for (const NodeId id : {1, 2, 3}) {
+    EXPECT_THAT(GetError(), HasSubstr("node-2 holds part"));
+    GetAnswer(id).set_is_log_suspect(true);
+  }
+  EXPECT_EQ(GetError(), "");
+  *GetAnswer(2).mutable_positions(0) = MakePosition(101, 9);
+  EXPECT_THAT(GetError(), HasSubstr("node-2 has seen records"));
 }
 
 }  // namespace
