@@ -25,7 +25,7 @@ without telling them apart, and none is acceptable:
 | Refuse reads while a restarted replica has an undecided part. | Every power loss under load would need `recover`. |
 | Insert the undecided parts again at each start. | It makes uncommitted parts visible, which `test_merge_of_uncommitted_part` forbids, and all replicas would have to wait for it. |
 
-`recover --force` brings the events back.
+`recover --force` brings the events back. Cluster version 4 [takes the third option for unconfirmed shards only](undecided-parts.md).
 
 **No fix before cluster version 3.** Until the finalize any node may return to release 1 or 2, which refuse a token that
 is more than the cluster id and an index of the log. The restored log issues the lost write's token again for another

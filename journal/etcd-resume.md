@@ -38,7 +38,7 @@ No step counts parts, so a shard may have any number in flight.
 **What cannot be proven.** If a writer crashes with a part in flight at the moment that the quorum is
 lost, two histories leave the same evidence: the commit never arrived, or A and B committed it, the
 writer acknowledged it and B forgot it. Under load, that is the usual result of a rack's power loss
-while A is away. Reinserting such parts would be safe, but needs reads to wait, which is `recover`.
+while A is away. From cluster version 4 [such parts are inserted again](undecided-parts.md).
 A record that A has long been absent does not help either: a paused or partitioned A returns without passing its
 launcher, so no log shows that it took no part in that commit.
 

@@ -51,3 +51,11 @@ The launcher parses etcd's log and snapshot, and checked no version. Debian has 
 membership from its database, so it is refused rather than assumed to work. etcd's upgrade guide asks for
 3.5.26 or later before 3.6, because 3.5.1 to 3.5.19 record a promoted member as a learner in that database.
 Two of our three members are promoted learners, so support for 3.6 must enforce that step.
+
+## etcd's output
+
+etcd inherited the launcher's standard error. A full pipe stopped it, and Go
+ends a process that writes to a closed standard error. The launcher now reads etcd's output from a pipe
+of its own, on the thread that waits for the exit, and queues each line unchanged in its log writer, which
+drops and counts lines when it cannot write. A log file for etcd would need its own rotation and space. A paused
+launcher stops etcd only after 1 MiB of output.

@@ -1,0 +1,74 @@
+# Undecided parts
+
+## Problem
+
+A replica syncs a part before its commit, but not the journal entry after it. So after a power loss
+it holds parts whose outcome it does not know, and it took the log's word: a part that the log lacked went
+to the quarantine. Two faults had that cause.
+
+- After a restore of etcd and a power loss, no position showed the old copy, and a `strong` read lacked
+  acknowledged events.
+- Two etcd members could resume only with a proof of each such part's outcome. A writer that crashed
+  during a commit left none, so the usual power loss of a rack stopped all writes while a control host was away.
+
+Both histories leave the same disks, so no check can tell them apart. But one action is right in both:
+inserts are idempotent, and a request without an answer may be saved.
+
+## The rule
+
+While a shard is unconfirmed, a replica keeps its undecided insert parts and inserts their rows again.
+The shard is confirmed once all but one replica have reported, from a position in the new run of the log,
+that they have none left. Any two replicas hold an acknowledged part, so one of them is among those.
+
+The flag is a function of the log's position: each record already listed the unconfirmed shards. It
+travels in every manifest update, also between peers, so a replica that knows a position knows the flag
+for it. The obligation needs no state of its own. The part stays in the store until the shard is
+confirmed, and a crash repeats the insert.
+
+| option | verdict |
+|---|---|
+| Sync the journals before each acknowledgement. | It doubles the syncs of every write. |
+| Insert again at each start of a node. | It makes the parts of refused writes visible after any crash, and all replicas would wait for each restart. |
+| Add the replica to `restoring_replica_ids`. | The shard would wait for that one replica, not for any two, and would insert every old quarantine entry too. |
+| **A second step of the confirmation.** | Chosen. It costs two more syncs with the coordinator after a restart of all coordinators, and nothing otherwise. |
+
+Only the chosen option was built.
+
+## Two etcd members
+
+The launcher still requires that every node answers and that every position is in the log. If only
+undecided parts remain, the shards must become unconfirmed before any replica trusts a new record, although the
+coordinators may have kept running.
+
+| who makes them unconfirmed | verdict |
+|---|---|
+| The launcher puts a key in etcd. | A coordinator can append through the running member before that. |
+| Each takeover, or each new Raft term. | Every loss of a rack would wait for it. |
+| The launcher tells the coordinators. | The one on the absent host may only be cut off, and take over later. |
+| The nodes, from memory. | They can restart between their answer and the election. |
+| **The nodes, from a marker file.** | Chosen. All of them answer anyway. |
+
+A node with the marker treats no manifest as current, and quarantines no insert part, until a
+coordinator has listed its shards. Reads by agreement of running replicas continue meanwhile, because those
+know every acknowledged write. The older proof stays, since cluster version 3 has no other. In version 4 it
+also lets a node with a full disk answer without a write.
+
+## Evidence
+
+`UndecidedPartsTest` cuts the power under load, asks each node for its positions, and restores the log to
+the highest of them. That is the worst loss that nothing can notice. It then reads without a token from the
+first moment, with one replica absent or another power loss. The mutations `no_undecided_part_wait` and
+`no_log_suspicion` each make a read lack an event.
+
+## Left
+
+- The token of a write whose record is lost is refused until `recover --force`, although its events are back.
+- If an undecided row cannot be inserted on two replicas, because the disks are full or it overlaps a part
+  without a copy, the whole shard waits for space or for `accept-loss`.
+- On a full disk, a replica deletes the inputs of a merge even if its journal cannot be synced. If both
+  holders do that and the log then loses the inputs' commits too, the rows are only in a quarantined merge output,
+  and need `recover --force`. This is from reading; no test has produced it.
+- A forked member that was paused still answers reads for a second or two. Removing it at the resume would
+  not help: etcd serves a local read without its peers, and a running member accepts appends before any launcher
+  can commit the removal. A coordinator that has read such a record is a true witness of a lost one, and
+  freezes the log.
