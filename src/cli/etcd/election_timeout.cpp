@@ -38,7 +38,8 @@ void ElectionTimeout::RecordOtherState(Duration elapsed) {
 
 bool ElectionTimeout::ShouldGrow() const {
   return timeout_ < kMaximum &&
-         failure_duration_ >= std::max(kMinFailureDuration, kFailedTimeoutCount * timeout_);
+         (failed_term_count_ >= kFailedTimeoutCount ||
+          failure_duration_ >= std::max(kMinFailureDuration, kFailedTimeoutCount * timeout_));
 }
 
 bool ElectionTimeout::ShouldReset() const {

@@ -23,6 +23,9 @@ class ElectionTimeout {
   // Any other state.
   void RecordOtherState(Duration elapsed);
 
+  // count consecutive elections have failed, whatever the intervals have shown.
+  void SetFailedTermCount(int count) { failed_term_count_ = count; }
+
   bool ShouldGrow() const;
   bool ShouldReset() const;
   void GrowTimeout();
@@ -31,6 +34,7 @@ class ElectionTimeout {
   Duration timeout_ = kMinimum;
   Duration failure_duration_{};
   Duration fast_duration_{};
+  int failed_term_count_ = 0;
   bool is_failing_ = false;
 };
 

@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "cli/etcd/credential_tracker.h"
+#include "cli/etcd/election_observer.h"
 #include "cli/etcd/election_timeout.h"
 #include "cli/etcd/etcd_version.h"
 #include "cli/etcd/member_directory.h"
@@ -35,9 +36,12 @@ constexpr Duration kCredentialCheckInterval = 1s;
 constexpr int kMinStaleReadCount = 2;
 
 Task<> WaitForExit(Runtime& runtime, pid_t pid, FileDescriptor output, LogWriter& log_writer,
-                   Future<int> result) {
-  auto relay_output = [pid, output = std::move(output), &log_writer] {
-    return RelayOutputUntilExit(pid, output, std::bind_front(&LogWriter::WriteLine, &log_writer));
+                   std::shared_ptr<ElectionObserver> elections, Future<int> result) {
+  auto relay_output = [pid, output = std::move(output), &log_writer, elections] {
+    return RelayOutputUntilExit(pid, output, [&](std::string_view line) {
+      elections->ObserveLine(line);
+      log_writer.WriteLine(line);
+    });
   };
   result.SetValue(co_await RunOnWorker(runtime.workers, Lane::kMetadata, std::move(relay_output)));
 }
@@ -72,12 +76,13 @@ class Supervisor {
     while (!stop_request.IsReady()) {
       const auto credentials = tls_ != nullptr ? tls_->GetSnapshot() : nullptr;
       is_restarting_ = false;
+      elections_ = std::make_shared<ElectionObserver>();
       CO_ASSIGN_OR_RETURN(OutputPipe output, CreateOutputPipe());
       CO_ASSIGN_OR_RETURN(const ProcessHandle etcd, StartEtcd(std::move(output.writer)));
       const Future<int> wait_status;
       TaskScope tasks;
-      tasks.Spawn(
-          WaitForExit(runtime_, etcd.pid, std::move(output.reader), log_writer, wait_status));
+      tasks.Spawn(WaitForExit(runtime_, etcd.pid, std::move(output.reader), log_writer, elections_,
+                              wait_status));
       tasks.Spawn(ForwardStopRequest(etcd, stop_request));
       tasks.Spawn(AdaptElectionTimeout(etcd));
       if (tls_ != nullptr)
@@ -215,6 +220,7 @@ class Supervisor {
       const TimePoint start_time = clock.GetTime();
       co_await SleepFor(clock, kPollInterval);
       can_restart = co_await ObserveMembers(start_time);
+      election_timeout_.SetFailedTermCount(elections_->GetFailedTermCount());
     }
     const bool has_leader = !election_timeout_.ShouldGrow();
     if (has_leader) {
@@ -265,7 +271,9 @@ class Supervisor {
     }
     if (!status.ok()) {
       const bool has_lost_leader = GetMessage(status.status()).ends_with("etcdserver: no leader");
-      if (co_await ObserveWithoutLeader(has_lost_leader)) {
+      // A member that has a leader answers no client until its first commit.
+      const bool is_starting_with_leader = !has_lost_leader && elections_->HasLeader();
+      if (!is_starting_with_leader && co_await ObserveWithoutLeader(has_lost_leader)) {
         election_timeout_.RecordFailedElections(get_elapsed());
         co_return false;
       }
@@ -340,7 +348,8 @@ class Supervisor {
   std::string pid_path_;
   std::set<std::string> peer_urls_;
   ElectionTimeout election_timeout_;
-  uint64_t member_id_ = 0;  // 0 until the member has answered.
+  std::shared_ptr<ElectionObserver> elections_;  // Of the current etcd process.
+  uint64_t member_id_ = 0;                       // 0 until the member has answered.
   bool is_excluded_ = false;
   bool is_restarting_ = false;
   EtcdAdmin& admin_;

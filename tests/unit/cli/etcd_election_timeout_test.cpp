@@ -1,5 +1,7 @@
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "cli/etcd/election_observer.h"
 #include "cli/etcd/election_timeout.h"
 
 namespace waybill {
@@ -35,6 +37,36 @@ TEST(ElectionTimeoutTest, IgnoresFailoversAndPausesButNotLeadersThatNeverLast) {
   repeat_failovers(2s);
   EXPECT_FALSE(timeout.ShouldGrow());
   repeat_failovers(kInterval);
+  EXPECT_TRUE(timeout.ShouldGrow());
+}
+
+TEST(ElectionTimeoutTest, GrowsAfterFailedTermsThatNoProbeHasSeen) {
+  ElectionObserver observer;
+  ElectionTimeout timeout;
+  const auto observe = [&](std::string_view event, int term) {
+    observer.ObserveLine(fmt::format(R"({{"level":"info","msg":"{} at term {}"}})", event, term));
+    timeout.RecordOtherState(kInterval);
+    timeout.SetFailedTermCount(observer.GetFailedTermCount());
+  };
+  int term = 7;
+  observe("b8 became follower", term);
+  for (int count = 0; count < 10; ++count) {  // Each failover takes two elections.
+    observe("b8 became candidate", ++term);
+    observe("b8 became follower", ++term);
+    EXPECT_EQ(observer.GetFailedTermCount(), 1);
+    observe("raft.node: b8 elected leader 76", term);
+    EXPECT_TRUE(observer.HasLeader());
+    observe("raft.node: b8 lost leader 76", term);
+    EXPECT_FALSE(observer.HasLeader());
+  }
+  for (int count = 0; count < 10; ++count) {  // It is cut off.
+    observe("b8 became pre-candidate", term);
+    observe("b8 became follower", term);
+  }
+  for (int count = 0; count < 7; ++count) {
+    EXPECT_FALSE(timeout.ShouldGrow());
+    observe(count % 2 == 0 ? "b8 became candidate" : "b8 became follower", ++term);
+  }
   EXPECT_TRUE(timeout.ShouldGrow());
 }
 
