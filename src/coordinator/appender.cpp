@@ -199,7 +199,9 @@ void Appender::StartAppend() {
 
   proto::LogRecord& record = builder.FinishRecord(history_id_, runtime_.random(), address_);
   follower_.GetConfirmation().FillRecord(record);
+  // An older release may still continue the log after the first steps of an offline finalize.
   pending.has_checkpoint_work =
+      (!state.IsInitialized() || IsServed(state.GetTopology()->GetMessage())) &&
       std::ranges::none_of(pending_appends_, &PendingAppend::has_checkpoint_work);
   LogAppend append = pending.has_checkpoint_work ? checkpoint_writer_.MakeAppend(state, record)
                                                  : MakePlainAppend(record);

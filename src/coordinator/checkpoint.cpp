@@ -21,8 +21,6 @@ constexpr size_t kMinPagesPerJob = 1024;
 // Room for the root page and for the record's checkpoint mark or progress.
 constexpr size_t kCompletionByteCount = kKiB;
 
-constexpr Feature kCheckpointProgressFeature{"continuing a checkpoint round", 3};
-
 std::string MakePageKey(PageId id) {
   switch (id.kind) {
     case proto::PAGE_KIND_ROOT:
@@ -144,7 +142,7 @@ LogAppend CheckpointWriter::MakeAppend(const ClusterState& state, proto::LogReco
     AddTrimStep(state, record, append);
     UpdateRound(state);
     if (round_.index() != 0) AddPages(state, record, append);
-    if (state.GetTopology()->HasFeature(kCheckpointProgressFeature)) AddProgress(record);
+    AddProgress(record);
   }
   append.record = record.SerializeAsString();
   return append;

@@ -95,10 +95,6 @@ bool IncludesRole(proto::KeyRole role, proto::KeyRole required_role) {
   }
 }
 
-bool IsNarrowRole(proto::KeyRole role) {
-  return role == proto::KEY_ROLE_METRICS || role == proto::KEY_ROLE_INGEST;
-}
-
 std::string_view GetKeyRoleName(proto::KeyRole role) {
   return proto::KeyRole_IsValid(role) ? kRoleNames.at(role) : "unknown";
 }

@@ -24,8 +24,6 @@ inline constexpr std::chrono::seconds kKeyPropagationTimeout{1};
 
 // Whether a key with role has every right of required_role. An unknown role has no right.
 bool IncludesRole(proto::KeyRole role, proto::KeyRole required_role);
-// Whether a key with role needs kNarrowRolesFeature.
-bool IsNarrowRole(proto::KeyRole role);
 
 std::string_view GetKeyRoleName(proto::KeyRole role);
 StatusOr<proto::KeyRole> ParseKeyRole(std::string_view name);

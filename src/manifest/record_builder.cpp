@@ -1,7 +1,6 @@
 #include "manifest/record_builder.h"
 
 #include <algorithm>
-#include <limits>
 #include <ranges>
 
 #include "manifest/api_keys.h"
@@ -139,7 +138,6 @@ Decision<uint64_t> RecordBuilder::AddTopologyCommand(const proto::TopologyComman
 }
 
 Decision<bool> RecordBuilder::AddUsedOffsets(const proto::UsedOffsetsChange& change) {
-  RETURN_IF_ERROR(state_.GetTopology()->CheckFeature(kUsedOffsetsFeature));
   const proto::UsedOffsets& logged = state_.GetTopology()->GetMessage().used_offsets();
   if (ContainsUsedOffsets(logged, change.added())) return false;
   if (record_->has_topology() || record_->has_operation() || !record_->processes().empty()) {
@@ -194,9 +192,8 @@ void RecordBuilder::AddSync(const proto::SyncRequest& request) {
   for (const proto::ShardCursor& cursor : request.cursors()) {
     CheckCursor(cursor, sender.node_id()).IgnoreError();
   }
-  // The only evidence of a node without a replica, or with a new one. The maximum only asks for no
-  // topology, as a coordinator of release 1 does.
-  if (request.has_sender() && request.topology_version() != std::numeric_limits<LogIndex>::max()) {
+  // The only evidence of a node without a replica, or with a new one.
+  if (request.has_sender()) {
     CheckLastChange("the topology", request.topology_version(), state_.GetTopology()->GetVersion(),
                     sender.node_id())
         .IgnoreError();

@@ -97,7 +97,7 @@ Decision<proto::CommitOutcome> RecordBuilder::DecideCommit(const proto::CommitRe
   if (!ReserveBytes(size)) return std::nullopt;
   commit_effects_size_ += size;
   AddEffects(shard.id(), manifest, commit);
-  if (commit.IsInsert() && state_.GetTopology()->HasFeature(kCommitOrderFeature)) {
+  if (commit.IsInsert()) {
     edits_.at(shard.id())->set_head_commit_version(request.commit_version());
   }
   return proto::COMMIT_OUTCOME_COMMITTED;

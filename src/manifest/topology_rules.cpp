@@ -329,8 +329,7 @@ Status PlanSettings(const Topology& topology, const proto::Settings& changes,
   RETURN_IF_ERROR(CheckSettings(settings));
   logged.has_revision() ? settings.set_revision(logged.revision()) : settings.clear_revision();
   const bool is_changed = settings.SerializeAsString() != logged.SerializeAsString();
-  const bool has_revision = changes.has_revision() && topology.HasFeature(kSettingsRevisionFeature);
-  if (has_revision && changes.revision() != logged.revision()) {
+  if (changes.has_revision() && changes.revision() != logged.revision()) {
     if (!is_changed) return OkStatus();  // An earlier attempt may have made the change.
     return MakeError(StatusCode::kInvalidArgument,
                      "the change is meant for revision {} of the settings, which have revision {}; "
@@ -338,14 +337,13 @@ Status PlanSettings(const Topology& topology, const proto::Settings& changes,
                      changes.revision(), logged.revision());
   }
   // A request that repeats the present values also supersedes the delayed ones.
-  if (is_changed || has_revision) *effect.mutable_settings() = std::move(settings);
+  if (is_changed || changes.has_revision()) *effect.mutable_settings() = std::move(settings);
   return OkStatus();
 }
 
 void RaiseSettingsRevision(const Topology& topology, proto::TopologyEffect& effect) {
-  if (!topology.HasFeature(kSettingsRevisionFeature) ||
-      (!effect.has_settings() && effect.drained_node_id() == 0 && effect.undrained_node_id() == 0 &&
-       effect.forgotten_node_id() == 0)) {
+  if (!effect.has_settings() && effect.drained_node_id() == 0 && effect.undrained_node_id() == 0 &&
+      effect.forgotten_node_id() == 0) {
     return;
   }
   const proto::Settings& logged = topology.GetMessage().settings();
@@ -355,10 +353,6 @@ void RaiseSettingsRevision(const Topology& topology, proto::TopologyEffect& effe
 
 Status PlanKeys(const ClusterState& state, const proto::KeyChange& change,
                 proto::TopologyEffect& effect) {
-  // A binary of cluster version 1 would give such a key every right.
-  if (IsNarrowRole(change.added().role())) {
-    RETURN_IF_ERROR(state.GetTopology()->CheckFeature(kNarrowRolesFeature));
-  }
   const proto::KeySet& logged = state.GetTopology()->GetMessage().api_keys();
   ASSIGN_OR_RETURN(proto::KeySet keys, ApplyKeyChange(logged, change, state.GetNextIndex()));
   if (keys.version() != logged.version()) *effect.mutable_api_keys() = std::move(keys);

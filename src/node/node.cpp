@@ -249,11 +249,10 @@ class Node::Implementation {
     }
     const SharedPathGuard guard = directory_->GetGuard();
     CO_RETURN_IF_ERROR(co_await RunStartUpJob(
-        runtime_, [&file_system = runtime_.file_system, path = options_.data_directory, guard,
-                   topology = topology_] {
+        runtime_, [&file_system = runtime_.file_system, path = options_.data_directory, guard] {
           RETURN_IF_ERROR(guard->CheckPaths());
           file_system.RestrictModes(path);
-          return ProbeDataDirectory(file_system, path, *topology);
+          return ProbeDataDirectory(file_system, path);
         }));
     CO_RETURN_IF_ERROR(co_await keeper_.Start(node_id_, topology.GetMessage(), guard));
     const auto report_fatal_error = [this](const Status& error) { ReportFatalError(error); };

@@ -391,7 +391,6 @@ Task<bool> PeerGroup::RunHeartbeatRound(PeerList recipients) {
     // witness that restarts after the promotion learns of it when it registers.
     return std::ranges::any_of(responses, is_from_peer) ||
            (peer->state == proto::REPLICA_STATE_SEEDING && peer->is_unseeded &&
-            context_.topology->HasFeature(kUnseededPeerFeature) &&
             std::ranges::all_of(responses, lists_peer));
   };
   co_return state_.GetMembershipVersion() ==

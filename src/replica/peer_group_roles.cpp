@@ -117,8 +117,7 @@ void PeerGroup::UpdateStanding() {
 // Placement spreads the shards' first replicas over the racks.
 bool PeerGroup::IsReclaimingWriterRole() const {
   return assignment_order_.front() == context_.node_id &&
-         context_.GetTime() - unfit_time_ > kReclaimDelay && !context_.slowness->IsOnProbation() &&
-         context_.topology->HasFeature(kWriterReturnFeature);
+         context_.GetTime() - unfit_time_ > kReclaimDelay && !context_.slowness->IsOnProbation();
 }
 
 // Separate from the heartbeats, whose current round may be waiting for a slow link.

@@ -8,10 +8,6 @@
 namespace waybill {
 namespace {
 
-// A crash leaves the files. After a rollback, release 1 would remove only the one in the staging
-// directory, and would quarantine or keep the others.
-constexpr Feature kProbeFilesFeature{"testing every subdirectory", 2};
-
 constexpr std::array kDirectoryNames = {kStagingDirectoryName, kSegmentsDirectoryName,
                                         kPartsDirectoryName, kQuarantineDirectoryName,
                                         kManifestsDirectoryName};
@@ -31,8 +27,7 @@ Status ProbeDirectIo(FileSystem& file_system, const std::string& path) {
   return MakeError(StatusCode::kInternal, "{} does not hold the bytes that were written", path);
 }
 
-Status ProbeSubdirectories(FileSystem& file_system, const std::string& data_directory,
-                           const Topology& topology) {
+Status ProbeSubdirectories(FileSystem& file_system, const std::string& data_directory) {
   const auto get_path = [&](std::string_view name) { return GetProbePath(data_directory, name); };
   for (const std::string_view name : kDirectoryNames) {
     RETURN_IF_ERROR(file_system.CreateDirectories(JoinPath(data_directory, name)));
@@ -43,7 +38,6 @@ Status ProbeSubdirectories(FileSystem& file_system, const std::string& data_dire
                       "a test of direct I/O (O_DIRECT) failed");
   };
   RETURN_IF_ERROR(probe_direct_io(kStagingDirectoryName));
-  if (!topology.HasFeature(kProbeFilesFeature)) return OkStatus();
   RETURN_IF_ERROR(probe_direct_io(kSegmentsDirectoryName));
   // A part file takes the same route, so the three directories must be on one file system.
   RETURN_IF_ERROR(
@@ -62,9 +56,8 @@ Status ProbeStagingArea(FileSystem& file_system, const std::string& data_directo
   return status;
 }
 
-Status ProbeDataDirectory(FileSystem& file_system, const std::string& data_directory,
-                          const Topology& topology) {
-  Status status = ProbeSubdirectories(file_system, data_directory, topology);
+Status ProbeDataDirectory(FileSystem& file_system, const std::string& data_directory) {
+  Status status = ProbeSubdirectories(file_system, data_directory);
   for (const std::string_view name : kDirectoryNames) {
     status.Update(RemoveFileIfPresent(file_system, GetProbePath(data_directory, name)));
   }

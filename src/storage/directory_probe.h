@@ -3,7 +3,6 @@
 
 #include <string>
 
-#include "manifest/topology.h"
 #include "runtime/file_system.h"
 
 namespace waybill {
@@ -11,9 +10,8 @@ namespace waybill {
 // Writes, syncs, reads and removes one staged file, bypassing the page cache.
 Status ProbeStagingArea(FileSystem& file_system, const std::string& data_directory);
 
-// Also creates the subdirectories, and tests each if topology's cluster version allows it. No part
+// Also creates the subdirectories, and tests each. No part
 // store may be open. A lack of space is no error, because a node starts on a full disk.
-Status ProbeDataDirectory(FileSystem& file_system, const std::string& data_directory,
-                          const Topology& topology);
+Status ProbeDataDirectory(FileSystem& file_system, const std::string& data_directory);
 
 }  // namespace waybill
