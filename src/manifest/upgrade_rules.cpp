@@ -64,14 +64,4 @@ bool RecordBuilder::AddOfflineFinalizeStep() {
   return true;
 }
 
-// Release 1 looks up no row, and release 2 none of a segment with a damaged file header.
-Status CheckPurgeIsGuarded(const proto::Process& node) {
-  if (!IsOutdated(node, 3)) return OkStatus();
-  return MakeError(
-      StatusCode::kInvalidArgument,
-      "node {:?} runs an older release, whose purge can delete the only copies of "
-      "events; upgrade it first, or discard its entries unchecked with --allow-data-loss",
-      node.name());
-}
-
 }  // namespace waybill

@@ -1,4 +1,4 @@
-// The conditions under which the cluster version may rise, and the limits of older releases.
+// Which cluster versions this binary serves, and when the version may rise.
 #pragma once
 
 #include "common/status.h"
@@ -21,8 +21,5 @@ bool IsOutdated(const proto::Process& process, ClusterVersion version);
 
 // Fails with kInvalidArgument, and names the outdated processes, unless topology may have version.
 Status CheckFinalize(const proto::Topology& topology, ClusterVersion version);
-
-// Fails with kInvalidArgument if the release of node can purge the only copy of an event.
-Status CheckPurgeIsGuarded(const proto::Process& node);
 
 }  // namespace waybill

@@ -77,12 +77,6 @@ def mount_namespace():
     enter_mount_namespace()
 
 
-@pytest.fixture(params=[1, 2], ids="release_{}".format)
-def old_version(request):
-    """The cluster version of each earlier release."""
-    return request.param
-
-
 @pytest.fixture
 def base_port():
     """The first port of a reserved range."""

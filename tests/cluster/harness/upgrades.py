@@ -15,11 +15,6 @@ def start_previous_release(cluster: Cluster, *flags: object) -> None:
     cluster.bring_up("--binary", get_previous_binary(), *flags)
 
 
-def start_release_1_cluster(cluster: Cluster, *flags: object) -> None:
-    """Create the cluster at cluster version 1. flags go to `local up`."""
-    start_release_cluster(cluster, 1, *flags)
-
-
 def start_release_cluster(cluster: Cluster, cluster_version: int, *flags: object) -> None:
     cluster.bring_up("--binary", get_release_binary(cluster_version), *flags)
 
