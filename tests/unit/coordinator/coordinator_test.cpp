@@ -213,9 +213,10 @@ TEST_F(CoordinatorTest, FollowerAnswersReachIndexOnlyOnceItHasReachedIt) {
 TEST_F(CoordinatorTest, SupersededSenderReceivesTheTopology) {
   StartCluster();
   proto::SyncRequest request = MakeSync(proto::SYNC_MODE_REACH_INDEX);
-  request.set_topology_version(UINT64_MAX);
+  request.set_topology_version(CallAny(kSyncMethod, request)->header().topology_version());
   EXPECT_FALSE(CallAny(kSyncMethod, request)->has_topology());
   RegisterNode(1);
+  request.set_topology_version(CallAny(kSyncMethod, request)->header().topology_version());
   EXPECT_GT(Topology(CallAny(kSyncMethod, request)->topology()).FindProcess(1)->incarnation(),
             request.sender().incarnation());
 }

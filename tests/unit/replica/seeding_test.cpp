@@ -112,7 +112,7 @@ class SeedingTest : public testing::Test {
   void SetTopology(uint64_t transfer_rate) {
     proto::Topology message;
     message.set_cluster_id(kTestClusterId);
-    message.set_cluster_version(kMinClusterVersion);
+    message.set_cluster_version(kMinServedClusterVersion);
     message.mutable_settings()->set_max_transfer_bytes_per_second(transfer_rate);
     message.mutable_settings()->set_min_transfer_bytes_per_second(kKiB);
     for (NodeId node_id = 1; node_id <= nodes_.size(); ++node_id) {
@@ -460,6 +460,8 @@ TEST_F(SeedingTest, ReplicaThatWasCutOffReportsItsWholeBacklogAtOnce) {
     state.MarkCurrent(node.GetTime());
   };
 
+  CrashNode(1);
+  CrashNode(2);
   world_.RunFor(3s);
   EXPECT_FALSE(node.GetReport().is_caught_up());
   add_missing_part();
