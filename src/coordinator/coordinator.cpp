@@ -131,7 +131,9 @@ class Coordinator::Implementation {
     const std::string reason = options_.get_log_wait_reason();
     if (reason.empty()) co_return response;
     if (!response.ok()) co_return MakeError(response.status().code(), "{}", reason);
-    if (!response->coordinator_error().empty()) response->set_coordinator_error(reason);
+    if (!response->coordinator_error().empty() && IsServed(response->topology())) {
+      response->set_coordinator_error(reason);
+    }
     co_return response;
   }
 
