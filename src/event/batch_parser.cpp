@@ -166,7 +166,6 @@ Status BatchParser::ParseCsvRecord(const Record& record) {
             QuoteText(column->name)),
         TruncateText(column->name));
   }
-  batch_.is_marked_csv = header.marker_index.has_value();
   return FinishEvent(record,
                      event_parser_.ParseCells(header, *cells, options_.decimal_mark, batch_.rows));
 }

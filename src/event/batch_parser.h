@@ -44,7 +44,6 @@ struct ParsedBatch {
   uint32_t row_count = 0;
   std::vector<RejectedEvent> rejected;
   TimeCover local_times;  // Those that depend on BatchOptions::time_zone.
-  bool is_marked_csv = false;
 
   // Returns the index, among the events of the batch, of a row.
   uint32_t GetEventIndex(uint32_t row_index) const;
