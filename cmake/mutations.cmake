@@ -82,3 +82,8 @@ waybill_add_mutation(no_undecided_part_wait coordinator log_confirmation.cpp
   "cursor.has_decided_parts() &&" "")
 waybill_add_mutation(no_log_suspicion coordinator log_confirmation.cpp
   "rounds_[shard.id()] = {.first_index = record_index};" "")
+waybill_add_mutation(no_rising_order replica commit_chain.cpp "previous_version + 1" "uint64_t{0}")
+waybill_add_mutation(no_order_lowering repair order_restorer.cpp
+  "if (hash_range.Contains(change.hash()))" "if (false)")
+waybill_add_mutation(uncommitted_order repair quarantine_restore.cpp
+  "id.GetOrigin() == PartOrigin::kMerge" "true")

@@ -361,7 +361,6 @@ paths:
                 dry_run: {type: boolean, default: false, description: "Returns the plan, and changes nothing."}
                 request_id: {type: string, description: A request that repeats it returns the same operation.}
                 allow_data_loss: {type: boolean, default: false, description: "For forget_node: also if the node may hold the only copies of events."}
-                allow_reordering: {type: boolean, default: false, description: "For restore: also inserts the events that cannot keep their order among equal times."}
       responses:
         "200": {$ref: "#/components/responses/Operation"}
         default: {$ref: "#/components/responses/Error"}
@@ -643,7 +642,6 @@ paths:
                 id: {type: string}
                 job: {$ref: "#/components/schemas/Hex64"}
                 allow_foreign: {type: boolean, default: false, description: Also inserts another cluster's rows.}
-                allow_reordering: {type: boolean, default: false, description: Also inserts those of them that cannot keep their order among equal times.}
       responses:
         "200": {$ref: "#/components/responses/SalvageProgress"}
         default: {$ref: "#/components/responses/Error"}

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "backup/backup_reader.h"
-#include "backup/restore_order.h"
+#include "backup/shifted_rows.h"
 #include "common/log.h"
 #include "repair/quarantine_restore.h"
 
@@ -26,13 +26,14 @@ constexpr uint64_t kMaxUnmergedBytes = 32 * kMiB;
 constexpr Duration kMaxWriteLatency = 300ms;
 constexpr Duration kMergePollInterval = 10ms;
 constexpr Duration kCheckpointInterval = 1s;
+// A checkpoint commits the collected order changes, which rewrites parts.
+constexpr Duration kOrderCheckpointInterval = 1min;
 constexpr int kMaxFileErrorCount = 16;
 
 class RangeRestore {
  public:
   RangeRestore(const BackupTaskContext& context, const proto::BackupTaskRequest& request)
       : context_(context),
-        request_(request),
         start_version_(request.start_version()),
         clock_(context.node.runtime.clock),
         hash_range_(FromProto(context.response.range().hash_range())),
@@ -45,7 +46,10 @@ class RangeRestore {
   Task<Status> Run(LoadedBackup backup) {
     ReportFileErrors(backup.file_errors);
     CO_RETURN_IF_ERROR(co_await ListEarlierEntries());
-    RestoreOrder order(context_, backup.descriptor, start_version_, request_.allows_reordering());
+    ShiftedRowFilter filter(context_, backup.descriptor, start_version_);
+    if (backup.descriptor.cluster_id() != context_.node.topology->GetClusterId()) {
+      origin_ = RowOrigin::kOtherCluster;
+    }
     proto::RangeProgress& checkpoint = *context_.response.mutable_range();
     const auto reader = context_.worker.MakeShared<BackupReader>(
         context_.directory, context_.name, std::move(backup.descriptor), hash_range_,
@@ -57,13 +61,18 @@ class RangeRestore {
         return reader->ReadBatch(limits);
       }));
       ReportFileErrors(batch.file_errors);
-      CO_ASSIGN_OR_RETURN(const size_t shifted_count, co_await order.RemoveShiftedRows(batch.rows));
+      CO_ASSIGN_OR_RETURN(const size_t shifted_count,
+                          co_await filter.RemoveShiftedRows(batch.rows));
       counts_.set_shifted_count(counts_.shifted_count() + shifted_count);
-      CO_ASSIGN_OR_RETURN(const size_t omitted_count, co_await order.ImportRows(batch.rows));
-      ReportOmittedRows(omitted_count);
+      CO_RETURN_IF_ERROR(order_.ImportRows(origin_, batch.rows));
       if (!batch.rows.bytes.empty()) CO_RETURN_IF_ERROR(co_await StartWrite(std::move(batch.rows)));
       if (!batch.position) continue;
       CO_RETURN_IF_ERROR(co_await WaitForWrites(0));
+      if (order_.HasChanges() && !batch.is_last &&
+          clock_.GetTime() < checkpoint_time + kOrderCheckpointInterval) {
+        continue;
+      }
+      CO_RETURN_IF_ERROR(co_await order_.CommitChanges());
       *checkpoint.mutable_position() = *batch.position;
       *checkpoint.mutable_counts() = counts_;
       if (batch.is_last) co_return OkStatus();
@@ -80,18 +89,6 @@ class RangeRestore {
       if (context_.response.file_errors_size() >= kMaxFileErrorCount) continue;
       context_.response.add_file_errors(std::string(GetMessage(error)));
     }
-  }
-
-  void ReportOmittedRows(size_t row_count) {
-    if (row_count == 0) return;
-    // An older coordinator notices the missing rows, and adds the file errors to its message.
-    if (counts_.omitted_count() == 0 && !request_.has_allows_reordering()) {
-      context_.response.add_file_errors(
-          "some events were omitted, because they cannot keep their order among stored events "
-          "with the same shipment and time; to insert them out of order, upgrade the coordinators "
-          "and repeat the restore with --allow-reordering");
-    }
-    counts_.set_omitted_count(counts_.omitted_count() + row_count);
   }
 
   Task<Status> ListEarlierEntries() {
@@ -160,6 +157,9 @@ class RangeRestore {
     const RestoreOptions options{
         .get_cutoff = [this] { return context_.node.topology->GetCutoff(); }};
     error_.Update(co_await WriteRowsWithRetries(clock_, rows, options, write_rows, counts));
+    if (error_.ok() && counts.duplicate_count > 0) {
+      error_.Update(co_await order_.CompareRows(origin_, rows));
+    }
     if (start_version_ != 0 && counts.duplicate_count > 0) {
       // These were inserted by an attempt whose result was lost, on this node or on another.
       const uint64_t repeated_count =
@@ -175,7 +175,6 @@ class RangeRestore {
   }
 
   const BackupTaskContext& context_;
-  const proto::BackupTaskRequest& request_;
   const LogIndex start_version_;
   // Those that may have rows from before the restore.
   std::vector<ManifestEntry> earlier_entries_;
@@ -183,6 +182,8 @@ class RangeRestore {
   const HashRange hash_range_;
   proto::BackupCounts& counts_;
   WriteRouter router_;
+  OrderRestorer order_{context_.node};
+  RowOrigin origin_ = RowOrigin::kThisCluster;
   bool should_yield_ = true;
   int write_count_ = 0;
   Status error_;

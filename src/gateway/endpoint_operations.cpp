@@ -23,7 +23,7 @@ Status ReadOperationBody(EndpointCall& call, proto::OperationSpec& spec) {
     spec.add_shard_ids(*shard_id);
     return OkStatus();
   };
-  return ReadJsonBody(call, reader, {"shards", "dry_run", "allow_data_loss", "allow_reordering"},
+  return ReadJsonBody(call, reader, {"shards", "dry_run", "allow_data_loss"},
                       [&](std::string_view key, JsonValue& value) {
                         return key == "shards" ? reader.ReadElements(value, add_shard_id)
                                                : AddBooleanParameter(call, key, value);
@@ -71,12 +71,6 @@ StatusOr<proto::SubmitOperationRequest> ReadSubmitRequest(EndpointCall& call) {
   ASSIGN_OR_RETURN(*spec.mutable_directory(),
                    GetArgument(parameters, signature->name, "directory", signature->has_directory));
   if (const std::string* const name = parameters.FindValue("backup")) spec.set_backup_name(*name);
-  ASSIGN_OR_RETURN(const bool allows_reordering,
-                   parameters.GetChoice("allow_reordering", {"false", "true"}));
-  if (allows_reordering && spec.kind() != proto::OPERATION_KIND_RESTORE) {
-    return absl::InvalidArgumentError(R"(only restore takes "allow_reordering")");
-  }
-  spec.set_allows_reordering(allows_reordering);
   ASSIGN_OR_RETURN(const size_t is_dry_run, parameters.GetChoice("dry_run", {"false", "true"}));
   request.set_is_dry_run(is_dry_run == 1);
   const std::string* const request_id = parameters.FindValue("request_id");

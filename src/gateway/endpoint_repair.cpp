@@ -45,15 +45,12 @@ Task<StatusOr<Response>> CallNamedNode(EndpointCall& call, Method<Request, Respo
 }
 
 EndpointResult SalvageEntry(EndpointCall& call, bool should_insert) {
-  CO_RETURN_IF_ERROR(ReadBodyParameters(call, {"allow_foreign", "allow_reordering"}));
+  CO_RETURN_IF_ERROR(ReadBodyParameters(call, {"allow_foreign"}));
   proto::SalvageRequest request;
   CO_ASSIGN_OR_RETURN(*request.mutable_entry_id(), GetRequiredValue(call, "id"));
   CO_ASSIGN_OR_RETURN(const uint64_t job_id, GetJobId(call));
   CO_ASSIGN_OR_RETURN(const size_t allows_foreign,
                       call.parameters.GetChoice("allow_foreign", {"false", "true"}));
-  CO_ASSIGN_OR_RETURN(const bool allows_reordering,
-                      call.parameters.GetChoice("allow_reordering", {"false", "true"}));
-  request.set_allows_reordering(allows_reordering);
   request.set_job_id(job_id);
   request.set_should_insert(should_insert);
   request.set_allows_foreign(allows_foreign == 1);

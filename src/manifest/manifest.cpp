@@ -63,6 +63,8 @@ Manifest Manifest::MakeSuccessor(std::span<const Manifest* const> predecessors,
   for (const Manifest* predecessor : predecessors) {
     successor.head_commit_version_ =
         std::max(successor.head_commit_version_, predecessor->head_commit_version_);
+    successor.head_order_version_ =
+        std::max(successor.head_order_version_, predecessor->head_order_version_);
     for (const ManifestEntry& loss : predecessor->losses_) {
       if (loss.visible_range.Overlaps(hash_range)) AddLoss(loss, successor.losses_);
     }
@@ -109,6 +111,7 @@ void Manifest::SetHeader(const proto::ManifestSnapshot& snapshot) {
   head_ = FromProto(snapshot.head());
   head_version_ = snapshot.head_version();
   head_commit_version_ = snapshot.head_commit_version();
+  head_order_version_ = snapshot.head_order_version();
   cutoff_us_ = ReadCutoff(snapshot);
   SetLosses(snapshot.losses());
 }
@@ -123,6 +126,7 @@ void Manifest::FillHeader(proto::ManifestSnapshot& snapshot) const {
   ToProto(head_, snapshot.mutable_head());
   snapshot.set_head_version(head_version_);
   snapshot.set_head_commit_version(head_commit_version_);
+  snapshot.set_head_order_version(head_order_version_);
   WriteCutoff(cutoff_us_, snapshot);
   for (const ManifestEntry& loss : losses_) ToProto(loss, snapshot.add_losses());
 }
@@ -168,6 +172,7 @@ void Manifest::ReplayEdit(const proto::ShardEdit& edit) {
     head_ = FromProto(edit.head());
     head_version_ = edit.version();
     head_commit_version_ = edit.head_commit_version();
+    head_order_version_ = edit.head_order_version();
   }
 }
 

@@ -70,6 +70,7 @@ class Manifest {
   LogIndex GetHeadVersion() const { return head_version_; }
   // No row that was inserted in this epoch has a higher one.
   uint64_t GetHeadCommitVersion() const { return head_commit_version_; }
+  uint64_t GetHeadOrderVersion() const { return head_order_version_; }
   const EntryMap& GetEntries() const { return entries_; }
   // The pointer is valid until the next edit.
   const ManifestEntry* FindEntry(PartId id) const;
@@ -114,6 +115,7 @@ class Manifest {
   PartId head_;
   LogIndex head_version_ = 0;
   uint64_t head_commit_version_ = 0;
+  uint64_t head_order_version_ = 0;
   int64_t cutoff_us_ = kNoCutoff;
   // At most the last event time of each entry. A day's parts all end near its end, so the entries
   // are rarely scanned, and need no index by time.

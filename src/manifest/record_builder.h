@@ -25,7 +25,7 @@ class RecordBuilder {
   // Bounds the effects of the commands in one record.
   static constexpr size_t kMaxEffectsSize = 384 * kKiB;
   // Bounds the encoded size of an edit without its parts.
-  static constexpr size_t kMaxEditHeaderSize = 80;
+  static constexpr size_t kMaxEditHeaderSize = 90;
   // Keeps a snapshot within one message, and a checkpoint page within one append.
   static constexpr size_t kMaxEntriesPerShard = 150'000;
 

@@ -99,6 +99,7 @@ Decision<proto::CommitOutcome> RecordBuilder::DecideCommit(const proto::CommitRe
   AddEffects(shard.id(), manifest, commit);
   if (commit.IsInsert()) {
     edits_.at(shard.id())->set_head_commit_version(request.commit_version());
+    edits_.at(shard.id())->set_head_order_version(request.head_order_version());
   }
   return proto::COMMIT_OUTCOME_COMMITTED;
 }

@@ -75,9 +75,10 @@ class Part {
 
   // Appends to indexes the index of each element of rows that this part contains. rows must be in
   // row order, and digests[i] must be rows[i].ComputeDigest(). The appended indexes ascend. An
-  // error leaves indexes unchanged.
+  // error leaves indexes unchanged. If stamps is set, it gets the stored stamp of each of them, and
+  // is unspecified after an error.
   Status FindRows(std::span<const RowView> rows, std::span<const uint64_t> digests, ReadMode mode,
-                  std::vector<uint32_t>& indexes) const;
+                  std::vector<uint32_t>& indexes, std::vector<RowStamp>* stamps = nullptr) const;
 
   // The lowest and the highest commit version of the rows.
   StatusOr<VersionRange> ReadCommitVersions(ReadMode mode) const;

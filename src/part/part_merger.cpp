@@ -135,7 +135,8 @@ StatusOr<std::vector<PartInfo>> MergeParts(std::span<const VisiblePart> inputs,
   Status write_status;
   const auto add_row = [&](const StampedRow& row) {
     if (row.GetTime() < options.cutoff_us) return true;
-    Status status = writer.AddRow(row);
+    Status status = options.compute_stamp ? writer.AddRow({row, options.compute_stamp(row)})
+                                          : writer.AddRow(row);
     if (status.ok()) return true;
     write_status = std::move(status);
     return false;

@@ -34,6 +34,8 @@ struct MergeOptions {
   // histograms, and are estimates for an input that is only partly visible.
   uint64_t min_day_row_count = 4096;
   int64_t cutoff_us = kNoCutoff;  // The rows below it are not visible.
+  // If set, it returns the stamp that a row gets in the outputs.
+  std::function<RowStamp(const StampedRow&)> compute_stamp;
   // Creates an empty file for the next output.
   std::function<StatusOr<MergeOutputFile>()> create_output;
 };

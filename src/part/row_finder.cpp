@@ -29,8 +29,9 @@ Candidates SelectCandidates(Candidates candidates, HashRange hash_range) {
 // Descends once through the part's pages, so that it loads each block at most once.
 class RowFinder {
  public:
-  RowFinder(const PageSource& source, ReadMode mode, std::vector<uint32_t>& indexes)
-      : source_(source), mode_(mode), indexes_(indexes) {}
+  RowFinder(const PageSource& source, ReadMode mode, std::vector<uint32_t>& indexes,
+            std::vector<RowStamp>* stamps)
+      : source_(source), mode_(mode), indexes_(indexes), stamps_(stamps) {}
 
   Status SearchPart(Candidates candidates) {
     ASSIGN_OR_RETURN(const auto footer, source_.LoadFooter(mode_));
@@ -112,11 +113,12 @@ class RowFinder {
     ASSIGN_OR_RETURN(BlockDecoder* const decoder, block_reader_.ReadBlock(block, *scratch));
     ASSIGN_OR_RETURN(const RowSelection matches,
                      MatchKeys(*decoder, block.bounds.hash_range, candidates));
-    return decoder->VisitRows(matches, scratch->decoded, [&](RowView row) {
+    return decoder->VisitRows(matches, scratch->decoded, [&](const StampedRow& row) {
       auto candidate = std::ranges::partition_point(
-          candidates, [row](const Candidate& other) { return other.row < row; });
+          candidates, [&row](const Candidate& other) { return other.row < row; });
       for (; candidate != candidates.end() && candidate->row == row; ++candidate) {
         indexes_.push_back(candidate->index);
+        if (stamps_ != nullptr) stamps_->push_back(row.stamp);
       }
     });
   }
@@ -143,12 +145,14 @@ class RowFinder {
   ReadMode mode_;
   BlockReader block_reader_{source_, mode_};
   std::vector<uint32_t>& indexes_;
+  std::vector<RowStamp>* stamps_;
 };
 
 }  // namespace
 
 Status Part::FindRows(std::span<const RowView> rows, std::span<const uint64_t> digests,
-                      ReadMode mode, std::vector<uint32_t>& indexes) const {
+                      ReadMode mode, std::vector<uint32_t>& indexes,
+                      std::vector<RowStamp>* stamps) const {
   WAYBILL_CHECK(rows.size() == digests.size());
   const HashRange hash_range = GetInfo().hash_range;
   const TimeRange time_range = GetInfo().time_range;
@@ -163,7 +167,7 @@ Status Part::FindRows(std::span<const RowView> rows, std::span<const uint64_t> d
   if (candidates.empty()) return OkStatus();
 
   const size_t original_size = indexes.size();
-  Status status = RowFinder(source_, mode, indexes).SearchPart(candidates);
+  Status status = RowFinder(source_, mode, indexes, stamps).SearchPart(candidates);
   if (!status.ok()) indexes.resize(original_size);
   return source_.AnnotateError(std::move(status));
 }

@@ -1,6 +1,7 @@
 // The order of ties, which are the rows of one shipment and time. See journal/order-stamps.md.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "common/version.h"
@@ -20,6 +21,18 @@ inline bool IsTie(RowView left, RowView right) {
 // Order versions compare as signed integers.
 constexpr bool IsLowerOrder(uint64_t left, uint64_t right) {
   return int64_t(left) < int64_t(right);
+}
+
+// Cluster version 4 assigns order versions from here on. Those of earlier versions are log indexes,
+// and so are lower.
+inline constexpr uint64_t kFirstClockOrder = uint64_t{1} << 62;
+
+constexpr bool IsClockOrder(uint64_t version) { return !IsLowerOrder(version, kFirstClockOrder); }
+
+// A rollback of the whole cluster reuses log indexes, but not times. A microsecond is shorter than
+// it takes to store a tie, so no workload puts the versions ahead of the clock for long.
+constexpr uint64_t ComputeClockOrder(int64_t wall_time_us) {
+  return kFirstClockOrder + std::clamp<int64_t>(wall_time_us, 0, kFirstClockOrder / 2);
 }
 
 }  // namespace waybill

@@ -168,6 +168,7 @@ Status ClusterSurvey::AddNode(const proto::SurveyNodeResponse& node) {
     newest_stored_topology_ = node.topology();
   }
   highest_epoch_ = std::max(highest_epoch_, GetEpoch(node.highest_index()));
+  highest_order_version_ = std::max(highest_order_version_, node.highest_order_version());
   (nodes_[node.node_name()] = node).clear_topology();
   return OkStatus();
 }

@@ -27,6 +27,7 @@ class ClusterSurvey {
   // The newest topology so far, with the processes of all of them; without shards if there is none.
   const proto::Topology& GetTopology() const { return topology_; }
   uint64_t GetHighestEpoch() const { return highest_epoch_; }
+  uint64_t GetHighestOrderVersion() const { return highest_order_version_; }
   // Null unless a node with the id and the name of process has answered.
   const proto::SurveyNodeResponse* FindNode(const proto::Process& process) const;
 
@@ -66,6 +67,7 @@ class ClusterSurvey {
 
   ClusterId cluster_id_ = 0;
   uint64_t highest_epoch_ = 0;
+  uint64_t highest_order_version_ = 0;
   proto::Topology topology_;
   proto::Topology newest_stored_topology_;  // Of the nodes, without that of the log.
   std::map<std::string, proto::SurveyNodeResponse> nodes_;  // By name, without topologies.

@@ -22,13 +22,14 @@ EpochWriter::EpochWriter(proto::Topology topology, uint64_t history_id,
       history_id_(history_id),
       appender_address_(std::move(appender_address)) {}
 
-std::string EpochWriter::MakeFirstRecord() {
+std::string EpochWriter::MakeFirstRecord(uint64_t head_order_version) {
   proto::LogRecord record;
   *record.mutable_initial_topology() = topology_;
   for (const proto::Shard& shard : topology_.shards()) shard_versions_[shard.id()] = 0;
   for (const auto& [shard_id, version] : shard_versions_) {
     proto::ShardEdit& edit = AddEdit(record, shard_id);
     ToProto(MakeInitialHead(GetNextIndex(), shard_id), edit.mutable_head());
+    edit.set_head_order_version(head_order_version);
     WriteCutoff(ReadCutoff(topology_.retention()), edit);
   }
   return FinishRecord(std::move(record), false);

@@ -18,7 +18,7 @@ class EpochWriter {
   EpochWriter(proto::Topology topology, uint64_t history_id, std::string appender_address);
 
   // Each returns a serialized LogRecord.
-  std::string MakeFirstRecord();
+  std::string MakeFirstRecord(uint64_t head_order_version = 0);
   std::string MakeEntryRecord(ShardId shard_id, std::span<const ManifestEntry> entries);
   std::string MakeLastRecord();
 

@@ -299,6 +299,7 @@ class Recovery {
       message.set_cluster_version(kMinServedClusterVersion);
     }
     const Topology topology(std::move(message));
+    head_order_version_ = survey.GetHighestOrderVersion();
     ReportProgress("verifying the parts that only some replicas have");
     const std::vector<ManifestEntry> last_inserts =
         co_await ListLastInserts(log, topology.GetClusterId());
@@ -313,7 +314,7 @@ class Recovery {
                                GetEpoch(topology.GetVersion())));
     EpochWriter writer(topology.GetMessage(), runtime_.random() | 1, log.header().rpc_address());
     head_ = log.head();
-    CO_RETURN_IF_ERROR(co_await AppendRecord(writer.MakeFirstRecord(), writer));
+    CO_RETURN_IF_ERROR(co_await AppendRecord(writer.MakeFirstRecord(head_order_version_), writer));
     has_started_epoch_ = true;
     for (const auto& [shard_id, entries] : std::exchange(plan_.manifests, {})) {
       CO_RETURN_IF_ERROR(co_await WriteEntries(shard_id, entries, writer));
@@ -404,6 +405,7 @@ class Recovery {
   ManifestPlan plan_;
   proto::LogHead head_;
   bool has_started_epoch_ = false;
+  uint64_t head_order_version_ = 0;
 };
 
 }  // namespace

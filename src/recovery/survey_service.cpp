@@ -122,6 +122,8 @@ Task<StatusOr<proto::SurveyNodeResponse>> SurveyService::HandleSurveyNode(
       const uint64_t commit_epoch = GetEpoch(journal.manifest.GetHeadCommitVersion());
       highest_index =
           std::max({highest_index, journal.manifest.GetVersion(), commit_epoch << kEpochShift});
+      response.set_highest_order_version(
+          std::max(response.highest_order_version(), journal.manifest.GetHeadOrderVersion()));
       // A peer can pass on a cutoff that the node has not stored with its topology.
       if (journal.identity.cluster_id == response.cluster_id() &&
           journal.manifest.GetCutoff() != kNoCutoff) {

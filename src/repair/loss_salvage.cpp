@@ -101,6 +101,7 @@ Task<Status> SalvageLostRows(NodeContext& context, LostParts lost_parts, Restore
   const std::function<void()> report_totals =
       [&totals, on_progress = std::exchange(options.on_progress, nullptr)] { on_progress(totals); };
   bool is_confirmed = true;  // Of the current copy.
+  options.has_committed = true;
   const RowWriter count_and_write_rows = [&](ReinsertedRows rows) {
     return AddToTotals(write_rows(std::move(rows)), is_confirmed, totals, report_totals);
   };
@@ -142,7 +143,7 @@ Task<Status> SalvageLostRows(NodeContext& context, LostParts lost_parts, Restore
       entries, [&](const QuarantineEntry& entry) { return IsConfirmedCopy(entry, lost_parts); });
   for (const QuarantineEntry& entry : entries) {
     report_totals();
-    is_confirmed = IsConfirmedCopy(entry, lost_parts);
+    options.has_committed = is_confirmed = IsConfirmedCopy(entry, lost_parts);
     // Such as a segment record with a damaged footer, whose header had this cluster's id.
     options.allows_unknown_origin =
         is_confirmed && entry.record.cause.reason == QuarantineReason::kCorrupt;

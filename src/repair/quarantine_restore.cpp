@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "part/part_salvager.h"
-#include "repair/tie_order.h"
 #include "storage/quarantine_contents.h"
 
 namespace waybill {
@@ -39,20 +38,22 @@ StatusOr<ReinsertedRows> ReadRows(PartSalvager& salvager) {
   return rows;
 }
 
-Task<Status> ImportRowsWithRetries(Clock& clock, std::optional<ClusterId> source_id,
-                                   const RestoreOptions& options, ReinsertedRows& rows) {
-  if (!options.import_rows) {
-    if (source_id && *source_id != options.cluster_id) {
-      ImportOrderVersions({}, /*allows_reordering=*/true, rows);
-    }
-    co_return OkStatus();
-  }
-  const TimePoint deadline = clock.GetTime() + options.retry_timeout;
-  while (true) {
-    const Status status = co_await options.import_rows(source_id, rows);
-    if (!IsRetryable(status) || clock.GetTime() >= deadline) co_return status;
-    co_await SleepFor(clock, kRetryDelay);
-  }
+// Whether an operator has copied the file into the quarantine, which leaves no record.
+bool IsImported(const QuarantineEntry& entry) { return entry.record.time_us == 0; }
+
+RowOrigin GetRowOrigin(const QuarantineEntry& entry, std::optional<ClusterId> origin,
+                       ClusterId cluster_id) {
+  const bool is_foreign = origin ? *origin != cluster_id : IsImported(entry);
+  return is_foreign ? RowOrigin::kOtherCluster : RowOrigin::kThisCluster;
+}
+
+// An insert part that this node has quarantined may be a failed attempt, which must not move the
+// rows of its retry. Merges read only committed parts.
+bool MayLowerOrder(const QuarantineEntry& entry, const std::optional<PartDescription>& description,
+                   RowOrigin origin) {
+  const PartId id = description ? description->info.id : entry.record.part_id;
+  return origin == RowOrigin::kOtherCluster || IsImported(entry) ||
+         id.GetOrigin() == PartOrigin::kMerge;
 }
 
 // Adds to counts. origin is the cluster in the header of the part's segment record, if it has one.
@@ -80,9 +81,15 @@ Task<Status> RestorePart(Runtime& runtime, const QuarantineEntry& entry,
     }
     rows.KeepRows([&](size_t, RowView row) { return options.hash_range.Contains(row.GetHash()); });
     if (rows.bytes.empty()) continue;
-    CO_RETURN_IF_ERROR(co_await ImportRowsWithRetries(runtime.clock, origin, options, rows));
+    const RowOrigin row_origin = GetRowOrigin(entry, origin, options.cluster_id);
+    if (options.order) CO_RETURN_IF_ERROR(options.order->ImportRows(row_origin, rows));
+    const uint64_t old_duplicate_count = counts.duplicate_count;
     CO_RETURN_IF_ERROR(
-        co_await WriteRowsWithRetries(runtime.clock, std::move(rows), options, write_rows, counts));
+        co_await WriteRowsWithRetries(runtime.clock, rows, options, write_rows, counts));
+    if (options.order && counts.duplicate_count > old_duplicate_count &&
+        (options.has_committed || MayLowerOrder(entry, description, row_origin))) {
+      CO_RETURN_IF_ERROR(co_await options.order->CompareRows(row_origin, std::move(rows)));
+    }
     if (options.on_progress) options.on_progress(counts);
   }
   counts.unreadable_count += salvager->GetUnreadableRowCount();
@@ -155,7 +162,8 @@ Task<StatusOr<RestoreCounts>> RestoreQuarantineEntry(Runtime& runtime, Quarantin
 
 Task<StatusOr<RestoreCounts>> RestorePartCopy(Runtime& runtime, PartCopy copy,
                                               RestoreOptions options, RowWriter write_rows) {
-  const QuarantineEntry entry{.id = copy.path};
+  const QuarantineEntry entry{.id = copy.path,
+                              .record = {.time_us = runtime.clock.GetWallTimeUs()}};
   auto open_copy = [&file_system = runtime.file_system, copy = std::move(copy)] {
     return copy.path.empty() ? PartSalvager::OpenFromMemory(copy.bytes)
                              : PartSalvager::Open(file_system, copy.path);

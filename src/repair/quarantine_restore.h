@@ -6,6 +6,7 @@
 
 #include "gateway/router_writes.h"
 #include "part/part_info.h"
+#include "repair/order_restorer.h"
 #include "repair/reinserted_rows.h"
 #include "storage/quarantine.h"
 
@@ -42,9 +43,11 @@ struct RestoreOptions {
   std::function<int64_t()> get_cutoff = [] { return kNoCutoff; };
   // If set, the rows for which it returns false are skipped, and not counted.
   std::function<bool(RowView)> is_selected;
-  // Replaces the order versions of rows, whose source_id is empty if it is unknown. If it is not
-  // set, their stored ties are ignored.
-  std::function<Task<Status>(std::optional<ClusterId> source_id, ReinsertedRows& rows)> import_rows;
+  // If set, it imports the order versions, and compares those of committed duplicates. The caller
+  // commits its changes. Otherwise every stored row keeps its position.
+  OrderRestorer* order = nullptr;
+  // The rows are known to have committed, even if they are in an insert part.
+  bool has_committed = false;
   // If set, it is called after each batch.
   std::function<void(const RestoreCounts&)> on_progress;
 };

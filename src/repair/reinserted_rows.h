@@ -12,18 +12,6 @@
 
 namespace waybill {
 
-// Maps the order versions of another cluster below all of this one's, which start with epoch 1, and
-// keeps their order. The result has 4 bits each for the age in restores and for the original epoch.
-constexpr uint64_t ImportOrderVersion(uint64_t version) {
-  constexpr int kIndexBitCount = kEpochShift - 8;
-  constexpr uint64_t kRestoreStep = uint64_t{16} << kIndexBitCount;
-  const uint64_t epoch = GetEpoch(version);
-  if (epoch == 0) return version - std::min(version, kRestoreStep);
-  const uint64_t index = version - (epoch << kEpochShift);
-  return 15 * kRestoreStep + (std::min<uint64_t>(epoch, 15) << kIndexBitCount) +
-         std::min(index, (uint64_t{1} << kIndexBitCount) - 1);
-}
-
 // Rows that were stored before, on their way to being inserted again.
 struct ReinsertedRows {
   std::string bytes;                     // Their concatenation.

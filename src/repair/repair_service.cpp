@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "part/row_order.h"
 #include "repair/loss_salvage.h"
 #include "repair/purge_guard.h"
-#include "repair/quarantine_order.h"
-#include "repair/quarantine_ties.h"
 #include "repair/row_search.h"
+#include "repair/stored_order.h"
 
 namespace waybill {
 namespace {
@@ -68,8 +68,8 @@ void RepairService::AddMethods(RpcServer& server) {
                    std::bind_front(&RepairService::HandlePrepareRemoval, this));
   server.AddMethod(kPurgeQuarantineMethod, std::bind_front(&RepairService::HandlePurge, this));
   server.AddMethod(kFindRowsMethod, std::bind_front(&RepairService::HandleFindRows, this));
-  server.AddMethod(kQuarantinedTiesMethod,
-                   std::bind_front(&RepairService::HandleQuarantinedTies, this));
+  server.AddMethod(kCompareOrderMethod, std::bind_front(&RepairService::HandleCompareOrder, this));
+  server.AddMethod(kLowerOrderMethod, std::bind_front(&RepairService::HandleLowerOrder, this));
 }
 
 Status RepairService::CheckStarted() const {
@@ -153,15 +153,16 @@ Task<StatusOr<proto::FindRowsResponse>> RepairService::HandleFindRows(
   co_return co_await FindLocalRows(context_->runtime.workers, replicas_, std::move(request));
 }
 
-Task<StatusOr<proto::QuarantinedTiesResponse>> RepairService::HandleQuarantinedTies(
-    proto::QuarantinedTiesRequest request) {
-  CO_ASSIGN_OR_RETURN(std::vector<QuarantineEntry> entries, co_await ListEntries());
-  auto find_ties = [&file_system = context_->runtime.file_system, entries = std::move(entries),
-                    request = std::move(request)] {
-    return FindQuarantinedTies(file_system, entries, request);
-  };
-  co_return co_await RunOnWorker(context_->runtime.workers, Lane::kBackground,
-                                 std::move(find_ties));
+Task<StatusOr<proto::CompareOrderResponse>> RepairService::HandleCompareOrder(
+    proto::CompareOrderRequest request) {
+  CO_RETURN_IF_ERROR(CheckStarted());
+  co_return co_await CompareStoredOrder(*context_, replicas_, std::move(request));
+}
+
+Task<StatusOr<proto::LowerOrderResponse>> RepairService::HandleLowerOrder(
+    proto::LowerOrderRequest request) {
+  CO_RETURN_IF_ERROR(CheckStarted());
+  co_return co_await LowerStoredOrder(*context_, replicas_, std::move(request));
 }
 
 Task<StatusOr<proto::DescribeLossesResponse>> RepairService::HandleDescribeLosses(
@@ -295,6 +296,10 @@ RestoreOptions RepairService::MakeRestoreOptions(SalvageJob& job) const {
               }};
 }
 
+OrderRestorer RepairService::MakeOrderRestorer(SalvageJob& job) const {
+  return OrderRestorer(*context_, [this, &job] { job.progress_time = context_->GetTime(); });
+}
+
 RowWriter RepairService::MakeRowWriter() {
   return [this](ReinsertedRows rows) {
     return router_.WriteRows(std::move(rows.bytes), std::move(rows.order_versions));
@@ -307,8 +312,14 @@ Task<Status> RepairService::SalvageLoss(SalvageJob& job) {
   for (const proto::ManifestEntry& loss : job.request.losses()) {
     lost_parts.ids.insert(lost_parts.losses.emplace_back(FromProto(loss)).part.id);
   }
-  return SalvageLostRows(*context_, std::move(lost_parts), MakeRestoreOptions(job), MakeRowWriter(),
-                         job.progress);
+  RestoreOptions options = MakeRestoreOptions(job);
+  OrderRestorer order = MakeOrderRestorer(job);
+  // Before the finalize, a copy that returns after a resend must not fail the salvage.
+  if (context_->topology->HasFeature(kOrderStampFeature)) options.order = &order;
+  Status status = co_await SalvageLostRows(*context_, std::move(lost_parts), options,
+                                           MakeRowWriter(), job.progress);
+  status.Update(co_await order.CommitChanges());
+  co_return status;
 }
 
 Task<Status> RepairService::SalvageEntry(SalvageJob& job) {
@@ -316,10 +327,8 @@ Task<Status> RepairService::SalvageEntry(SalvageJob& job) {
   CO_ASSIGN_OR_RETURN(const QuarantineEntry entry,
                       co_await context_->store.FindQuarantineEntry(request.entry_id()));
   RestoreOptions options = MakeRestoreOptions(job);
-  QuarantineOrder order(*context_, router_, request.allows_reordering());
-  if (request.should_insert()) {
-    options.import_rows = std::bind_front(&QuarantineOrder::ImportRows, &order);
-  }
+  OrderRestorer order = MakeOrderRestorer(job);
+  if (request.should_insert()) options.order = &order;
   CO_ASSIGN_OR_RETURN(
       const RestoreCounts counts,
       co_await RestoreQuarantineEntry(context_->runtime, entry, options,
@@ -331,7 +340,8 @@ Task<Status> RepairService::SalvageEntry(SalvageJob& job) {
                                             {"duplicate_rows", counts.duplicate_count},
                                             {"unreadable_rows", counts.unreadable_count}});
   }
-  co_return counts.io_error.ok() ? order.CheckNoRowIsOmitted() : counts.io_error;
+  CO_RETURN_IF_ERROR(co_await order.CommitChanges());
+  co_return counts.io_error;
 }
 
 }  // namespace waybill

@@ -41,8 +41,9 @@ class RepairService {
       proto::PrepareRemovalRequest request);
   Task<StatusOr<proto::PurgeQuarantineResponse>> HandlePurge(proto::PurgeQuarantineRequest request);
   Task<StatusOr<proto::FindRowsResponse>> HandleFindRows(proto::FindRowsRequest request);
-  Task<StatusOr<proto::QuarantinedTiesResponse>> HandleQuarantinedTies(
-      proto::QuarantinedTiesRequest request);
+  Task<StatusOr<proto::CompareOrderResponse>> HandleCompareOrder(
+      proto::CompareOrderRequest request);
+  Task<StatusOr<proto::LowerOrderResponse>> HandleLowerOrder(proto::LowerOrderRequest request);
 
   Status CheckStarted() const;
   Task<StatusOr<std::vector<QuarantineEntry>>> ListEntries();
@@ -52,6 +53,7 @@ class RepairService {
   Task<Status> SalvageEntry(SalvageJob& job);
   Task<Status> SalvageLoss(SalvageJob& job);
   RestoreOptions MakeRestoreOptions(SalvageJob& job) const;
+  OrderRestorer MakeOrderRestorer(SalvageJob& job) const;
   RowWriter MakeRowWriter();
   // Fails while the node has a replica, or a part that is neither removed nor quarantined.
   Status CheckNoPartsRemain(LogIndex topology_version) const;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <string>
-#include <vector>
 
 #include "gateway/router.h"
 #include "replica/snapshot_provider.h"
@@ -16,8 +15,5 @@ Task<StatusOr<proto::FindRowsResponse>> FindLocalRows(WorkerPool& workers,
 
 // rows is a concatenation of well-formed rows, for any shards.
 Task<StatusOr<uint64_t>> CountMissingRows(Router& router, std::string rows);
-
-// The stored rows with the shipment and the time of one of rows, which is as above.
-Task<StatusOr<std::vector<proto::StoredTie>>> FetchStoredTies(Router& router, std::string rows);
 
 }  // namespace waybill

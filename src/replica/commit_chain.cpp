@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "replica/clock_version.h"
+#include "part/row_order.h"
 
 namespace waybill {
 namespace {
@@ -16,13 +16,22 @@ bool CommitChain::CanAddLink() const {
   const WriteOptions& options = context_.options.write;
   uint64_t byte_count = 0;
   for (const Link& link : links_) byte_count += link.part->GetInfo().byte_count;
-  return context_.topology->HasFeature(kChainedCommitFeature) &&
-         links_.size() < options.max_parts_in_flight && byte_count < options.max_group_bytes &&
+  return links_.size() < options.max_parts_in_flight && byte_count < options.max_group_bytes &&
          IsUndecided(std::prev(links_.end()));
 }
 
 bool CommitChain::ContainsAnyRow(const RowBatch& batch) const {
   return std::ranges::any_of(links_, [&](const Link& link) { return batch.HasRowIn(*link.part); });
+}
+
+uint64_t CommitChain::ChooseOrderVersion() const {
+  const uint64_t previous_version =
+      links_.empty() ? state_.GetManifest().GetHeadOrderVersion() : links_.back().order_version;
+  // An earlier writer may have learned of the finalize before this node.
+  if (previous_version == 0 && !context_.topology->HasFeature(kOrderStampFeature)) return 0;
+  // A guess from the future would stay in every later version.
+  const int64_t time_us = session_.HasClockConflict() ? 0 : session_.GetClusterTimeUs();
+  return std::max(previous_version + 1, ComputeClockOrder(time_us));
 }
 
 CommitChain::LinkHandle CommitChain::AddLink() {
@@ -32,6 +41,7 @@ CommitChain::LinkHandle CommitChain::AddLink() {
                    context_.topology->GetFormats().part,
                    std::max(state_.GetKnownIndex(), state_.GetManifest().GetHeadCommitVersion()) +
                        1},
+      .order_version = ChooseOrderVersion(),
       .expected_head = state_.GetManifest().GetHead(),
       .head_version = state_.GetManifest().GetHeadVersion()};
   if (!links_.empty()) {
@@ -39,11 +49,6 @@ CommitChain::LinkHandle CommitChain::AddLink() {
     link.expected_head = previous.id;
     link.identity.commit_version =
         std::max(link.identity.commit_version, previous.commit_version + 1);
-  }
-  if (context_.topology->HasFeature(kClockVersionFeature)) {
-    uint64_t& version = link.identity.commit_version;
-    version = std::max(
-        version, ComputeClockVersion(GetEpoch(version), context_.runtime.clock.GetWallTimeUs()));
   }
   return links_.insert(links_.end(), std::move(link));
 }
@@ -97,6 +102,7 @@ Task<Status> CommitChain::TryCommit(LinkHandle link) {
   ToProto(MakeEntry(link->part->GetInfo()), request.add_added());
   ToProto(link->expected_head, request.mutable_expected_head());
   request.set_commit_version(link->identity.commit_version);
+  request.set_head_order_version(link->order_version);
   poll.FillHolders(request);
   link->is_sent = true;
   changed_.NotifyAll();

@@ -17,6 +17,9 @@ class CommitChain {
  public:
   struct Link {
     PartIdentity identity;
+    // The order version of its first new row, and once part is set, the highest one of the shard.
+    // 0 before cluster version 4, where the commit version is both.
+    uint64_t order_version = 0;
     PartId expected_head;
     LogIndex head_version = 0;  // Of the manifest against which its rows were checked.
     std::shared_ptr<const Part> part;
@@ -50,6 +53,7 @@ class CommitChain {
   WriteReceipts& GetReceipts() { return receipts_; }
 
  private:
+  uint64_t ChooseOrderVersion() const;
   Task<Status> StorePart(std::shared_ptr<const Part> part, LogIndex head_version);
 
   NodeContext& context_;

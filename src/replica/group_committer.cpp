@@ -20,17 +20,6 @@ constexpr Duration kSyncTimeout = 2s;
 // send rows that are about to be stored.
 constexpr Duration kInFlightTimeout = 1500ms;
 
-// Returns 0 if the rows are new.
-uint64_t FindMaxOrderVersion(const RowBatch& batch) {
-  uint64_t max_version = 0;
-  for (const RowView row : batch.GetRows()) {
-    const std::optional<uint64_t> version = batch.FindOrderVersion(row);
-    if (!version) break;
-    max_version = std::max(max_version, *version);
-  }
-  return max_version;
-}
-
 }  // namespace
 
 GroupCommitter::GroupCommitter(NodeContext& context, ShardState& state, CoordinatorSession& session,
@@ -195,12 +184,10 @@ Task<> GroupCommitter::StartGroup(SubmissionQueue group) {
     in_flight_.push_back(submission);
     batches.push_back(submission->batch);
     trace.row_count += submission->batch->GetRows().size();
-    // A backup may come from further along this cluster's log. Later parts must follow its rows.
-    link->identity.commit_version =
-        std::max(link->identity.commit_version, FindMaxOrderVersion(*submission->batch));
   }
-  auto build = [identity = link->identity, batches = std::move(batches)] {
-    return BuildGroupPart(identity, batches);
+  auto build = [identity = link->identity, order_version = link->order_version,
+                batches = std::move(batches)] {
+    return BuildGroupPart(identity, batches, order_version);
   };
   StatusOr<GroupPart> built =
       trace.row_count <= context_.options.write.max_inline_rows
@@ -209,6 +196,7 @@ Task<> GroupCommitter::StartGroup(SubmissionQueue group) {
   WAYBILL_CHECK(built.ok());
   link->part = built->part;
   link->identity.commit_version = built->commit_version;
+  link->order_version = built->order_version;
   for (size_t index = 0; index < group.size(); ++index) {
     if (group[index]->write_id == 0 || built->inserted_counts[index] == 0) continue;
     link->receipts.push_back({group[index]->write_id, built->inserted_counts[index]});

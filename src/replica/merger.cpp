@@ -1,6 +1,7 @@
 #include "replica/merger.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "common/log.h"
 #include "manifest/retention.h"
@@ -51,9 +52,10 @@ std::optional<uint64_t> SumStampDigests(std::span<const VisiblePart> parts, int6
 
 // No manifest entry has the digest, so an input that is unreadable here leaves nothing to compare.
 Status CheckStamps(std::span<const VisiblePart> inputs, std::span<const VisiblePart> outputs,
-                   int64_t cutoff_us) {
+                   int64_t cutoff_us, uint64_t digest_change) {
   const std::optional<uint64_t> expected = SumStampDigests(inputs, cutoff_us);
-  if (!expected || SumStampDigests(outputs, kNoCutoff) == expected) return OkStatus();
+  if (!expected || SumStampDigests(outputs, kNoCutoff) == *expected + digest_change)
+    return OkStatus();
   return absl::FailedPreconditionError("the outputs do not have the row versions of the inputs");
 }
 
@@ -152,7 +154,8 @@ Task<> Merger::RunMerges(MergeClass merge_class) {
   }
 }
 
-Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs) {
+Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs,
+                              std::shared_ptr<const OrderChanges> changes) {
   const ShardState::WorkGuard guard = state_.BeginWork();
   // A merge only compresses better, so the inputs' size bounds the outputs'.
   CO_ASSIGN_OR_RETURN(auto reservation,
@@ -167,12 +170,11 @@ Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs
   std::optional<TaskScope> monitor;
   monitor.emplace().Spawn(MonitorProgress(merge));
   const TimePoint start_time = context_.GetTime();
-  auto outputs = co_await WriteOutputs(merge_class, std::move(pinned_inputs), merge.cutoff_us);
+  Status status =
+      co_await WriteOutputs(merge_class, std::move(pinned_inputs), std::move(changes), merge);
   const Duration write_time = context_.GetTime() - start_time;
   reservation.reset();
-  Status status = outputs.status();
   if (status.ok()) {
-    merge.outputs = *std::move(outputs);
     status = co_await context_.store.PublishParts(merge.outputs);
     monitor.reset();
     // Also after a failure, which may have published some of the outputs.
@@ -187,9 +189,8 @@ Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs
   co_return status;
 }
 
-Task<StatusOr<std::vector<PartInfo>>> Merger::WriteOutputs(MergeClass merge_class,
-                                                           std::vector<VisiblePart> inputs,
-                                                           int64_t cutoff_us) {
+Task<Status> Merger::WriteOutputs(MergeClass merge_class, std::vector<VisiblePart> inputs,
+                                  std::shared_ptr<const OrderChanges> changes, Merge& merge) {
   const MergePolicy& policy = context_.options.merge;
   // Insert merges run every second, and a file for each late day would multiply their syncs.
   MergeOptions options{.cluster_id = context_.topology->GetClusterId(),
@@ -198,32 +199,44 @@ Task<StatusOr<std::vector<PartInfo>>> Merger::WriteOutputs(MergeClass merge_clas
                        .min_day_row_count = merge_class == MergeClass::kInsert
                                                 ? std::numeric_limits<uint64_t>::max()
                                                 : policy.min_day_row_count,
-                       .cutoff_us = cutoff_us};
-  auto [outputs, failed_part] = co_await RunOnWorker(
+                       .cutoff_us = merge.cutoff_us};
+  auto [outputs, failed_part, digest_change] = co_await RunOnWorker(
       context_.runtime.workers,
       SelectLane(merge_class == MergeClass::kInsert, state_.GetIndex(), context_.options),
-      [inputs = std::move(inputs), options, staging = context_.store.GetStagingArea(),
-       part_ids = context_.part_ids]() mutable {
+      [inputs = std::move(inputs), changes = std::move(changes), options,
+       staging = context_.store.GetStagingArea(), part_ids = context_.part_ids]() mutable {
         std::vector<PartId> created_ids;
         options.create_output = [&]() -> StatusOr<MergeOutputFile> {
           const PartId id = created_ids.emplace_back(part_ids.GenerateId(PartOrigin::kMerge));
           ASSIGN_OR_RETURN(auto file, staging.CreateFile(id));
           return MergeOutputFile{id, std::move(file)};
         };
+        uint64_t change_sum = 0;
+        if (changes) {
+          options.compute_stamp = [&](const StampedRow& row) {
+            const RowStamp stamp = changes->ComputeStamp(row);
+            const uint64_t digest = row.ComputeDigest();
+            change_sum += stamp.ComputeDigest(digest) - row.stamp.ComputeDigest(digest);
+            return stamp;
+          };
+        }
         PartId unreadable_input;
         auto result = MergeParts(inputs, options, unreadable_input);
         if (!result.ok()) {
           for (const PartId id : created_ids) staging.DiscardFile(id);
         }
-        return std::pair(std::move(result), unreadable_input);
+        return std::tuple(std::move(result), unreadable_input, change_sum);
       });
   if (!outputs.ok()) reconciler_.ReportReadError(failed_part, outputs.status());
-  co_return std::move(outputs);
+  CO_ASSIGN_OR_RETURN(merge.outputs, std::move(outputs));
+  merge.stamp_digest_change = digest_change;
+  co_return OkStatus();
 }
 
 Task<Status> Merger::CommitMerge(const Merge& merge, Duration write_time) {
   proto::AdoptMergeRequest request;
   WriteCutoff(merge.cutoff_us, request);
+  request.set_stamp_digest_change(merge.stamp_digest_change);
   uint64_t byte_count = 0;
   for (const ManifestEntry& input : merge.inputs) ToProto(input, request.add_inputs());
   for (const PartInfo& output : merge.outputs) {
@@ -312,7 +325,8 @@ Task<> Merger::MonitorProgress(const Merge& merge) {
 }
 
 Task<Status> Merger::AdoptMerge(proto::AdoptMergeRequest request) {
-  Merge merge{.cutoff_us = ReadCutoff(request)};
+  Merge merge{.cutoff_us = ReadCutoff(request),
+              .stamp_digest_change = request.stamp_digest_change()};
   for (const auto& input : request.inputs()) merge.inputs.push_back(FromProto(input));
   for (const auto& output : request.outputs()) merge.outputs.push_back(FromProto(output).part);
   if (merge.inputs.empty()) co_return absl::InvalidArgumentError("the merge has no inputs");
@@ -420,7 +434,8 @@ Task<Status> Merger::CheckOutputRows(const Merge& merge) {
   co_return co_await RunOnWorker(
       context_.runtime.workers,
       SelectLane(merge.HasOnlyInsertParts(), state_.GetIndex(), context_.options),
-      [=, cutoff_us = merge.cutoff_us]() mutable -> Status {
+      [=, cutoff_us = merge.cutoff_us,
+       digest_change = merge.stamp_digest_change]() mutable -> Status {
         for (const VisiblePart& input : narrowed_inputs) {
           ASSIGN_OR_RETURN(const RowSummary summary,
                            input.part->SummarizeRows(input.visible_range, cutoff_us));
@@ -431,7 +446,7 @@ Task<Status> Merger::CheckOutputRows(const Merge& merge) {
           RETURN_IF_ERROR(output.part->VerifyRows());
           actual += {output.part->GetInfo().row_count, output.part->GetInfo().row_digest};
         }
-        if (actual == expected) return CheckStamps(inputs, outputs, cutoff_us);
+        if (actual == expected) return CheckStamps(inputs, outputs, cutoff_us, digest_change);
         return MakeError(StatusCode::kDataLoss,
                          "the outputs have {} rows with digest {:#x}, expected {} with {:#x}",
                          actual.row_count, actual.row_digest, expected.row_count,

@@ -3,6 +3,7 @@
 #include <set>
 #include <vector>
 
+#include "part/order_changes.h"
 #include "replica/merge_failures.h"
 #include "replica/merge_planner.h"
 #include "replica/reconciler.h"
@@ -21,6 +22,10 @@ class Merger {
   // Succeeds if this replica has synced the outputs and has checked their rows.
   Task<Status> AdoptMerge(proto::AdoptMergeRequest request);
 
+  // Rewrites each live part that changes affect. Resolves to false if it has rewritten only some
+  // of them in its time limit. The manifest must be current.
+  Task<StatusOr<bool>> LowerOrder(std::shared_ptr<const OrderChanges> changes);
+
   uint64_t ComputeBacklogBytes() {
     return planner_.ComputeBacklogBytes(state_.GetIndex(), context_.GetTime());
   }
@@ -28,8 +33,9 @@ class Merger {
  private:
   struct Merge {
     std::vector<ManifestEntry> inputs;
-    std::vector<PartInfo> outputs;  // Empty if no row of the inputs is visible.
-    int64_t cutoff_us = kNoCutoff;  // The outputs omit the rows below it.
+    std::vector<PartInfo> outputs;     // Empty if no row of the inputs is visible.
+    int64_t cutoff_us = kNoCutoff;     // The outputs omit the rows below it.
+    uint64_t stamp_digest_change = 0;  // As in proto::AdoptMergeRequest.
 
     bool HasOnlyInsertParts() const;
   };
@@ -40,10 +46,11 @@ class Merger {
   PartIndex::PartList PlanMerge(MergeClass merge_class, std::set<PartId> excluded_parts);
   Task<> RunMerges(MergeClass merge_class);
   // A retryable error says nothing about the inputs.
-  Task<Status> RunMerge(MergeClass merge_class, PartIndex::PartList inputs);
-  Task<StatusOr<std::vector<PartInfo>>> WriteOutputs(MergeClass merge_class,
-                                                     std::vector<VisiblePart> inputs,
-                                                     int64_t cutoff_us);
+  Task<Status> RunMerge(MergeClass merge_class, PartIndex::PartList inputs,
+                        std::shared_ptr<const OrderChanges> changes = nullptr);
+  // Sets the outputs of merge, and its stamp_digest_change. changes may be null.
+  Task<Status> WriteOutputs(MergeClass merge_class, std::vector<VisiblePart> inputs,
+                            std::shared_ptr<const OrderChanges> changes, Merge& merge);
   // Returns only when the outcome is known.
   Task<Status> CommitMerge(const Merge& merge, Duration write_time);
   // Returns whether poll has a quorum. Gives up early if next_checker, which may be null, becomes
@@ -59,6 +66,9 @@ class Merger {
   Task<bool> QuarantineDamagedCopies(const Merge& merge);
   Task<Status> CheckOutputsStored(std::vector<PartInfo> outputs);
   Task<Status> CheckOutputRows(const Merge& merge);
+  Task<StatusOr<bool>> RewriteParts(std::shared_ptr<const OrderChanges> changes);
+  // Resolves to whether changes affect the part. If so, it has tried to rewrite it.
+  Task<StatusOr<bool>> RewritePart(PartId id, std::shared_ptr<const OrderChanges> changes);
 
   NodeContext& context_;
   ShardState& state_;

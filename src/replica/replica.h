@@ -25,6 +25,7 @@ class Replica {
   Task<> HandOverRoles();
 
   ShardState& GetState() { return state_; }
+  Merger& GetMerger() { return merger_; }
   Scrubber& GetScrubber() { return reconciler_.GetScrubber(); }
   WriteReceipts& GetReceipts() { return writer_.GetCommitter().GetReceipts(); }
   size_t GetWriteQueueBytes() const { return writer_.GetAdmittedBytes(); }

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
+#include "part/row_order.h"
+
 namespace waybill {
 namespace {
 
 // Each row may take a few disk reads.
 constexpr size_t kRowsPerStep = 64;
-// Leaves order versions between the ties of one part, for those that a restore may add.
-constexpr uint64_t kTieVersionStride = 8;
 
 // Carries the hash, so that most comparisons do not touch the row.
 struct SortKey {
@@ -25,11 +25,6 @@ struct SortKey {
 // The rows of a batch are views of one buffer, in the client's order.
 std::pair<size_t, const char*> GetArrivalPosition(const SortKey& key) {
   return {key.batch_index, key.row.GetBytes().data()};
-}
-
-bool IsTie(const SortKey& left, const SortKey& right) {
-  return left.hash == right.hash && left.row.GetTime() == right.row.GetTime() &&
-         left.row.GetShipmentId() == right.row.GetShipmentId();
 }
 
 }  // namespace
@@ -155,7 +150,8 @@ bool RowBatch::HasRowIn(const Part& part) const {
 }
 
 StatusOr<GroupPart> BuildGroupPart(const PartIdentity& identity,
-                                   std::span<const std::shared_ptr<RowBatch>> batches) {
+                                   std::span<const std::shared_ptr<RowBatch>> batches,
+                                   uint64_t first_order_version) {
   std::vector<SortKey> keys;
   for (size_t index = 0; index < batches.size(); ++index) {
     for (const RowView row : batches[index]->GetRows()) keys.push_back({row.GetHash(), row, index});
@@ -164,8 +160,17 @@ StatusOr<GroupPart> BuildGroupPart(const PartIdentity& identity,
     std::stable_sort(keys.begin(), keys.end());
     keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   }
-  GroupPart group{.inserted_counts = std::vector<uint64_t>(batches.size()),
-                  .commit_version = identity.commit_version};
+  GroupPart group{.inserted_counts = std::vector<uint64_t>(batches.size())};
+  // New rows follow the reinserted ones, which may come from further along the log or the clock.
+  uint64_t first_version = first_order_version != 0 ? first_order_version : identity.commit_version;
+  for (const auto& batch : batches) {
+    for (const RowView row : batch->GetRows()) {
+      const std::optional<uint64_t> version = batch->FindOrderVersion(row);
+      if (!version) break;
+      if (!IsLowerOrder(*version, first_version)) first_version = *version + 1;
+    }
+  }
+  uint64_t last_version = first_version;
   std::vector<RowView> rows;
   rows.reserve(keys.size());
   std::vector<uint64_t> order_versions;
@@ -175,18 +180,23 @@ StatusOr<GroupPart> BuildGroupPart(const PartIdentity& identity,
     const SortKey& key = keys[index];
     rows.push_back(key.row);
     const std::optional<uint64_t> version = batches[key.batch_index]->FindOrderVersion(key.row);
-    order_versions.push_back(version.value_or(identity.commit_version));
+    order_versions.push_back(version.value_or(first_version));
     ++group.inserted_counts[key.batch_index];
     if (!version) tie_indexes.push_back(index);
-    if (index + 1 < keys.size() && IsTie(key, keys[index + 1])) continue;
+    if (index + 1 < keys.size() && key.hash == keys[index + 1].hash &&
+        IsTie(key.row, keys[index + 1].row))
+      continue;
     std::ranges::sort(tie_indexes, {},
                       [&](size_t tie_index) { return GetArrivalPosition(keys[tie_index]); });
     for (size_t rank = 1; rank < tie_indexes.size(); ++rank) {
-      order_versions[tie_indexes[rank]] += rank * kTieVersionStride;
-      group.commit_version = std::max(group.commit_version, order_versions[tie_indexes[rank]]);
+      order_versions[tie_indexes[rank]] += rank;
+      last_version = std::max(last_version, first_version + rank);
     }
     tie_indexes.clear();
   }
+  // A reinserted row may be this node's first sign of the finalize.
+  group.order_version = IsClockOrder(last_version) ? last_version : 0;
+  group.commit_version = IsClockOrder(last_version) ? identity.commit_version : last_version;
   PartIdentity final_identity = identity;
   final_identity.commit_version = group.commit_version;
   ASSIGN_OR_RETURN(group.part,

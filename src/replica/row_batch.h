@@ -66,12 +66,15 @@ struct GroupPart {
   std::shared_ptr<const Part> part;
   // For each batch, how many of its rows are not in an earlier batch of the group too.
   std::vector<uint64_t> inserted_counts;
-  uint64_t commit_version = 0;  // The highest order version of a new row.
+  uint64_t commit_version = 0;
+  uint64_t order_version = 0;  // No row has a higher one. 0 unless it is from the clock.
 };
 
 // Encodes the union of the batches' rows, which must not be empty. The new rows of one shipment and
-// time get consecutive order versions from identity.commit_version on, in their order of arrival.
+// time get consecutive order versions from first_order_version on, in their order of arrival.
+// If that is 0, they start at the commit version, which then rises to the highest order version.
 StatusOr<GroupPart> BuildGroupPart(const PartIdentity& identity,
-                                   std::span<const std::shared_ptr<RowBatch>> batches);
+                                   std::span<const std::shared_ptr<RowBatch>> batches,
+                                   uint64_t first_order_version = 0);
 
 }  // namespace waybill

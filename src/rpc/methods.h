@@ -102,8 +102,7 @@ inline constexpr Method<proto::DescribeLossesRequest, proto::DescribeLossesRespo
     kDescribeLossesMethod{312};
 inline constexpr Method<proto::PrepareRemovalRequest, proto::PrepareRemovalResponse>
     kPrepareRemovalMethod{313};
-inline constexpr Method<proto::QuarantinedTiesRequest, proto::QuarantinedTiesResponse>
-    kQuarantinedTiesMethod{317};
+// Release 3 uses 317.
 inline constexpr Method<proto::CompareOrderRequest, proto::CompareOrderResponse>
     kCompareOrderMethod{660};
 inline constexpr Method<proto::LowerOrderRequest, proto::LowerOrderResponse> kLowerOrderMethod{661};

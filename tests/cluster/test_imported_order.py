@@ -10,6 +10,7 @@ from harness.backups import get_failure, list_stored_parts, wait_for_progress
 from harness.cluster import reserve_cluster
 from harness.disk_faults import list_segment_files, truncate_file
 from harness.events import make_event, make_shipment_id
+from harness.golden import copy_golden_backup
 from harness.operations import (
     limit_transfers,
     run_operation,
@@ -25,7 +26,7 @@ from harness.snapshots import (
     restore_snapshot,
     save_snapshot,
 )
-from harness.upgrades import start_release_cluster
+from harness.upgrades import finalize_upgrade, replace_binary, start_previous_release
 from harness.waiting import wait_until
 
 STATUSES = ["picked_up", "out_for_delivery", "delivered"]
@@ -35,8 +36,9 @@ TIME_INDEX = 1_000_000
 BATCHES = [
     [make_event(name, TIME_INDEX, status=status) for name in SHIPMENT_IDS] for status in STATUSES
 ]
-# Far more ties than fit between two of one batch.
 MANY_TIES = [make_event("many-ties", TIME_INDEX, status=f"step-{index}") for index in range(60)]
+GOLDEN_SHIPMENT_ID = "édge/0"
+GOLDEN_TIMES = {"from": "2026-03-04T19:32:03.000456Z", "to": "2026-03-04T19:32:03.000457Z"}
 
 
 def wait_for_insert_merges(cluster):
@@ -168,7 +170,7 @@ def create_parts(cluster, tmp_path):
 def foreign_parts(tmp_path_factory):
     root = tmp_path_factory.mktemp("parts")
     with reserve_cluster(root / "cluster") as source:
-        start_release_cluster(source, 2, "--shards", 1)
+        start_previous_release(source, "--shards", 1)
         return create_parts(source, root)
 
 
@@ -201,14 +203,12 @@ def test_quarantine_restore_keeps_the_tie_order_without_a_footer(
     assert_order(cluster)
 
 
-def test_quarantine_restore_does_not_guess_the_ties_of_a_stopped_node(cluster, foreign_parts):
+def test_quarantine_restore_needs_no_ties_of_a_stopped_node(cluster, foreign_parts):
     cluster.get_api().save_events(BATCHES[0])
     copy_to_quarantines(cluster, foreign_parts[::-1])
     cluster.run_command("local", "stop", "node-2")
     command = ["quarantine", "restore", "--allow-foreign"]
-    result = cluster.run_command(*command, "--node=node-0", expected_exit_code=1)
-    assert "40 events were omitted" in result.stderr and "node-2" in result.stderr
-    assert read_statuses(cluster, SHIPMENT_IDS[0]) == STATUSES[:1]
+    cluster.run_command(*command, "--node=node-0")
     cluster.start_processes("node-2")
     cluster.wait_until_healthy()
     cluster.run_command(*command)
@@ -226,20 +226,20 @@ def test_quarantine_restore_orders_own_events_after_a_resent_one(cluster, tmp_pa
     assert_order(cluster)
 
 
-def test_allow_reordering_restores_beside_40_mb_of_ties_and_an_absent_node(new_cluster, tmp_path):
+def test_quarantine_restore_succeeds_beside_40_mb_of_ties_and_an_absent_node(new_cluster, tmp_path):
     cluster = new_cluster
     cluster.bring_up("--shards", 1)
     expected_count = quarantine_tie_of_large_group(cluster, tmp_path)
     *running_names, absent_name = cluster.list_replica_nodes(0)
     cluster.run_command("local", "stop", absent_name)
     for name in running_names:
-        cluster.run_command("quarantine", "restore", "--node", name, "--allow-reordering")
+        cluster.run_command("quarantine", "restore", "--node", name)
     assert cluster.get_api(running_names[0]).count_events() == expected_count
 
 
-def test_allow_reordering_restores_an_entry_beside_40_mb_of_ties(cluster, tmp_path):
+def test_quarantine_restore_succeeds_beside_40_mb_of_ties(cluster, tmp_path):
     expected_count = quarantine_tie_of_large_group(cluster, tmp_path)
-    cluster.run_command("quarantine", "restore", "--allow-reordering")
+    cluster.run_command("quarantine", "restore")
     assert cluster.get_api().count_events() == expected_count
 
 
@@ -272,46 +272,83 @@ def read_statuses(cluster, shipment_id="many-ties"):
     return [event["status"] for event in events]
 
 
-def assert_all_ties_are_stored(cluster):
-    statuses = read_statuses(cluster)
-    assert sorted(statuses) == sorted(event["status"] for event in MANY_TIES)
-    assert statuses[-1] == "step-59"
+def assert_many_ties_are_in_order(cluster):
+    assert read_statuses(cluster) == [event["status"] for event in MANY_TIES]
 
 
-def test_restore_reorders_events_only_on_request(cluster, directory):
-    cluster.get_api().save_events([MANY_TIES[0], MANY_TIES[-1]])
-    error = get_failure(cluster, "restore", directory / "small")
-    assert error.startswith("58 events were omitted") and "--allow-reordering" in error
-    assert read_statuses(cluster) == ["step-0", "step-59"]
+def test_restore_orders_many_events_around_resent_ones(cluster, directory):
+    cluster.get_api().save_events([MANY_TIES[-1], MANY_TIES[0]])
+    operation = run_operation(cluster, "restore", directory / "small")
+    assert operation["restore"]["duplicates"] == 2
+    assert_many_ties_are_in_order(cluster)
     assert_order(cluster)
 
-    operation = run_operation(cluster, "restore", directory / "small", "--allow-reordering")
-    assert operation["restore"]["inserted"] == 58
-    assert_all_ties_are_stored(cluster)
 
-
-def test_quarantine_restore_reorders_events_only_on_request(cluster, directory):
-    cluster.get_api().save_events([MANY_TIES[0], MANY_TIES[-1]])
+def test_quarantine_restore_orders_many_events_around_resent_ones(cluster, directory):
+    cluster.get_api().save_events([MANY_TIES[-1], MANY_TIES[0]])
     copy_to_quarantine(cluster, directory)
-    command = ["quarantine", "restore", "--allow-foreign", "--node=node-0"]
-    result = cluster.run_command(*command, expected_exit_code=1)
-    assert "events were omitted" in result.stdout + result.stderr
-    assert read_statuses(cluster) == ["step-0", "step-59"]
+    cluster.run_command("quarantine", "restore", "--allow-foreign", "--node=node-0")
+    assert_many_ties_are_in_order(cluster)
     assert_order(cluster)
 
-    cluster.run_command(*command, "--allow-reordering")
-    assert_all_ties_are_stored(cluster)
+
+@pytest.mark.parametrize("kind", ["timeline", "scan"])
+def test_cursor_is_refused_after_a_restore_has_moved_an_event_across_it(cluster, directory, kind):
+    api = cluster.get_api()
+    api.save_events([MANY_TIES[0] | {"status": "not in the backup"}, MANY_TIES[0]])
+
+    def read_page(**parameters):
+        if kind == "timeline":
+            return api.get_response("/v1/shipments/many-ties/events", limit=1, **parameters)
+        return api.run_query("/v1/query", {"limit": 1, **parameters})
+
+    cursor = read_page(consistency="strong").parse_json()["next_cursor"]
+    assert read_page(cursor=cursor).parse_json()["events"] == MANY_TIES[:1]
+    run_operation(cluster, "restore", directory / "small")
+    error = read_page(cursor=cursor, consistency="strong").parse_error(400)
+    assert "another position" in error["message"]
+
+
+def test_restore_that_must_move_an_event_asks_for_the_finalize(new_cluster, foreign_parts):
+    cluster, backup_directory = new_cluster, foreign_parts[0].parents[2]
+    start_previous_release(cluster, "--shards", 1)
+    replace_binary(cluster)
+    cluster.get_api().save_events(BATCHES[0])
+    assert "waybill upgrade finalize" in get_failure(cluster, "restore", backup_directory)
+    finalize_upgrade(cluster)
+    run_operation(cluster, "restore", backup_directory)
+    assert_order(cluster)
+
+
+def read_golden_ties(cluster):
+    return cluster.get_api().get_timeline(GOLDEN_SHIPMENT_ID, "strong", **GOLDEN_TIMES)["events"]
+
+
+def test_restore_inserts_a_tie_before_one_of_cluster_version_1(new_cluster, tmp_path):
+    # Release 3 restores the events of cluster version 1 with their order version, 0.
+    start_previous_release(new_cluster, "--shards", 1)
+    run_operation(new_cluster, "restore", copy_golden_backup(1, tmp_path / "golden"))
+    stored_event = read_golden_ties(new_cluster)[0]
+    events = [stored_event | {"status": "earlier"}, stored_event]
+    with reserve_cluster(tmp_path / "source") as source:
+        start_previous_release(source, "--shards", 1)
+        source.get_api().save_events(events)
+        run_operation(source, "backup", tmp_path / "backups")
+    replace_binary(new_cluster)
+    finalize_upgrade(new_cluster)
+    run_operation(new_cluster, "restore", tmp_path / "backups")
+    assert read_golden_ties(new_cluster)[:2] == events
 
 
 @pytest.mark.parametrize("release", [1, 2])
 def test_restore_keeps_the_order_of_an_older_release(cluster, tmp_path, release):
     """These releases give the ties of one batch one order version."""
-    with reserve_cluster(tmp_path / "source") as source:
-        start_release_cluster(source, release, "--shards", 1)
-        source.get_api().save_events(MANY_TIES)
-        statuses = read_statuses(source)
-        run_operation(source, "backup", tmp_path / "backups")
-    events = {event["status"]: event for event in MANY_TIES}
-    cluster.get_api().save_events([events[status] for status in statuses[10::20]])
-    run_operation(cluster, "restore", tmp_path / "backups")
-    assert read_statuses(cluster) == statuses
+    backup_directory = copy_golden_backup(release, tmp_path / "golden")
+    with reserve_cluster(tmp_path / "empty") as empty_cluster:
+        start_previous_release(empty_cluster, "--shards", 1)
+        run_operation(empty_cluster, "restore", backup_directory)
+        events = read_golden_ties(empty_cluster)
+    assert len(events) == 7
+    cluster.get_api().save_events(events[1::2])
+    run_operation(cluster, "restore", backup_directory)
+    assert read_golden_ties(cluster) == events

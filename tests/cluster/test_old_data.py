@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.backups import get_failure
 from harness.cluster import reserve_cluster
 from harness.commands import BINARY_PATH, run_tool, run_waybill, run_waybill_json
 from harness.disk_faults import describe_directory, wipe_directory
@@ -211,7 +212,10 @@ def test_restoring_a_new_backup_keeps_a_rollback_possible(cluster, tmp_path):
     with reserve_cluster(tmp_path / "target") as target:
         start_previous_release(target, "--shards", 1)
         replace_binary(target)
-        run_operation(target, "restore", tmp_path / "backup")
+        # The previous release cannot keep the order versions of the new backup.
+        assert "waybill upgrade finalize" in get_failure(target, "restore", tmp_path / "backup")
+        assert target.get_api().count_events() == 0
+        run_operation(target, "restore", copy_golden_backup(PREVIOUS_VERSION, tmp_path / "old"))
         assert list_part_formats(target) == {PREVIOUS_PART_FORMAT}
         replace_binary(target, get_previous_binary())
         assert_holds_golden_events(target)

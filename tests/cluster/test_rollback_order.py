@@ -1,15 +1,21 @@
 """Restores after a rollback to a snapshot keep the order in which equal times were written."""
 
+import shutil
+
 import pytest
 
+from harness.disk_faults import copy_directory
+from harness.events import make_batch
 from harness.operations import run_operation
 from harness.retention import save_merged_events
 from harness.snapshots import (
     recover_cluster,
+    restore_snapshot,
     save_snapshot,
 )
 from harness.tie_order import (
     BATCHES,
+    SHIPMENT_IDS,
     accept_loss_of_all_parts,
     assert_order,
     restore_quarantine_of_lost_history,
@@ -17,6 +23,8 @@ from harness.tie_order import (
     roll_back_accepted_loss,
     write_around_rollback,
 )
+from harness.upgrades import replace_binary, start_previous_release
+from harness.waiting import wait_until
 
 
 @pytest.fixture
@@ -59,4 +67,64 @@ def test_restore_orders_a_lost_epoch_before_a_write_despite_a_loss_in_it(cluster
     accept_loss_of_all_parts(cluster)
     write_around_rollback(cluster, tmp_path)
     run_operation(cluster, "restore", tmp_path / "backups")
+    assert_order(cluster)
+
+
+def test_quarantine_restore_orders_events_of_a_lost_epoch_before_a_write(cluster, tmp_path):
+    save_snapshot(cluster, tmp_path)
+    recover_cluster(cluster)
+    restore_quarantine_of_lost_history(cluster, tmp_path)
+    assert_order(cluster)
+
+
+def test_restore_orders_a_lost_epoch_between_a_regained_tie_and_a_write(cluster, tmp_path):
+    save_merged_events(cluster, BATCHES[0])
+    save_snapshot(cluster, tmp_path)
+    recover_cluster(cluster)
+    accept_loss_of_all_parts(cluster)
+    cluster.get_api().save_events([event | {"status": "in_transit"} for event in BATCHES[0]])
+    run_operation(cluster, "backup", tmp_path / "backups")
+    restore_snapshot(cluster, tmp_path, should_recover=False)
+    cluster.get_api().save_events(BATCHES[1])
+    run_operation(cluster, "restore", tmp_path / "backups")
+    for shipment_id in SHIPMENT_IDS:
+        events = cluster.get_api().get_timeline(shipment_id, consistency="strong")["events"]
+        assert [event["status"] for event in events] == ["picked_up", "in_transit", "delivered"]
+
+
+def test_restore_keeps_the_tie_order_if_a_merge_precedes_the_undone_loss(cluster, tmp_path):
+    cluster.get_api().save_events(BATCHES[0])
+    save_snapshot(cluster, tmp_path)
+    cluster.get_api().save_events(make_batch(2))
+    wait_until(lambda: all(part["level"] for part in cluster.list_parts(0)), "an insert merge")
+    accept_loss_of_all_parts(cluster)
+    cluster.get_api().save_events(BATCHES[1])
+    run_operation(cluster, "backup", tmp_path / "backups")
+    restore_snapshot(cluster, tmp_path)
+    run_operation(cluster, "restore", tmp_path / "backups")
+    assert_order(cluster)
+
+
+def test_previous_release_backup_keeps_the_tie_order_after_a_rollback_of_a_loss(
+    new_cluster, tmp_path
+):
+    start_previous_release(new_cluster, "--shards", 1)
+    roll_back_accepted_loss(new_cluster, tmp_path)
+    replace_binary(new_cluster)
+    run_operation(new_cluster, "restore", tmp_path / "backups")
+    assert_order(new_cluster)
+
+
+def test_salvage_of_a_returned_copy_orders_events_after_a_resent_one(cluster, tmp_path):
+    save_merged_events(cluster, BATCHES[0] + BATCHES[1])
+    cluster.run_command("verify")
+    data_directory = cluster.get_data_directory("node-1")
+    copy_directory(data_directory / "parts", tmp_path / "parts")
+    accept_loss_of_all_parts(cluster)
+    cluster.get_api().save_events(BATCHES[0])
+    cluster.run_command("local", "stop", "node-1")
+    shutil.copytree(tmp_path / "parts", data_directory / "parts", dirs_exist_ok=True)
+    cluster.start_processes("node-1")
+    cluster.wait_until_healthy()
+    cluster.run_command("accept-loss", "--shard", 1, "--yes")
     assert_order(cluster)

@@ -18,7 +18,6 @@ struct SubmitOptions {
   std::string request_id;  // Empty: a random one.
   bool is_dry_run = false;
   bool allows_data_loss = false;
-  bool allows_reordering = false;
   bool should_wait = false;
 };
 

@@ -43,7 +43,6 @@ Task<> SalvageEntry(Runtime& runtime, HttpClient& client, std::string target,
   Json body = {
       {"node", FormatCell(entry, "node")}, {"id", entry_id}, {"job", GenerateJobId(runtime)}};
   if (options.allows_foreign) body["allow_foreign"] = true;
-  if (options.allows_reordering) body["allow_reordering"] = true;
   StatusOr<Json> result = co_await PollJob(
       runtime, client, std::move(target), body,
       [](const Json& progress) { return IsTrue(progress, "finished"); },

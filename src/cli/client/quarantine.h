@@ -13,7 +13,6 @@ struct QuarantineOptions {
   std::optional<std::string> entry_id;   // Empty: every entry.
   bool is_all = false;                   // A purge needs either this or entry_id.
   bool allows_foreign = false;
-  bool allows_reordering = false;
   bool allows_data_loss = false;
 };
 

@@ -85,8 +85,6 @@ void AddBackupCommands(CommandSet& commands) {
       AddOperationCommand(commands, options, "restore", "Insert the events of a backup");
   restore.get_option("directory")->required();
   restore.add_option("name", options.backup_name, "Backup; by default, the latest");
-  restore.add_flag("--allow-reordering", options.allows_reordering,
-                   "Also insert events that cannot keep their order among equal times");
   AddAcceptLossCommand(commands);
 }
 

@@ -2,7 +2,6 @@
 
 #include "coordinator/operations/backup_status.h"
 #include "coordinator/operations/scheduler.h"
-#include "manifest/reordering_error.h"
 #include "runtime/task_group.h"
 
 namespace waybill {
@@ -117,7 +116,6 @@ proto::BackupTaskRequest BackupRun::MakeRequest(proto::BackupTaskKind kind) cons
   request.set_name(progress_.name());
   request.set_start_version(progress_.start_version());
   request.set_is_expiry_held(true);
-  request.set_allows_reordering(spec_.allows_reordering());
   return request;
 }
 
@@ -191,7 +189,12 @@ Status BackupRun::CheckRestoreIsComplete() const {
   const uint64_t omitted_count = progress.counts().omitted_count();
   const uint64_t shifted_count = progress.counts().shifted_count();
   std::string omissions;
-  if (omitted_count > 0) omissions = GetMessage(MakeReorderingError(omitted_count));
+  if (omitted_count > 0) {
+    omissions = fmt::format(
+        "a node of release 3 has omitted {} events, because they cannot keep their order among "
+        "equal times; run `waybill upgrade finalize`, and repeat the restore",
+        omitted_count);
+  }
   if (shifted_count > 0) {
     omissions += fmt::format(
         "{}{} events were omitted, because the cluster has the same events with their local times "

@@ -40,7 +40,13 @@ ModelEvent& EventModel::AddEvent(const RowFields& fields) {
   const bool is_new = events_by_bytes_.emplace(event.bytes, &event).second;
   WAYBILL_CHECK(is_new);
   ordered_events_.emplace(event.GetRow(), &event);
-  InsertIntoTimeline(event, timelines_[std::string(fields.shipment_id)]);
+  auto& timeline = timelines_[std::string(fields.shipment_id)];
+  for (const ModelEvent* other : timeline) {
+    if (other->acknowledgements.empty()) continue;
+    event.min_order_version =
+        std::max(event.min_order_version, int64_t(other->stamp.order_version) + 1);
+  }
+  InsertIntoTimeline(event, timeline);
   return event;
 }
 
@@ -65,6 +71,7 @@ void EventModel::SetStamp(ModelEvent& event, RowStamp stamp) {
   auto& timeline = timelines_.at(std::string(event.GetRow().GetShipmentId()));
   timeline.erase(std::ranges::lower_bound(timeline, &event, IsEarlier));
   event.stamp = stamp;
+  event.order_versions.insert(stamp.order_version);
   InsertIntoTimeline(event, timeline);
 }
 

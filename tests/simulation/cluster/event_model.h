@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "common/ids.h"
@@ -28,7 +29,11 @@ struct ModelEvent {
   std::string bytes;
   std::vector<Acknowledgement> acknowledgements;
   LogIndex commit_version = 0;
-  RowStamp stamp;                // In its last insert part. See SetStamp.
+  RowStamp stamp;  // In its last committed part. See SetStamp.
+  // Every order version with which it has committed. A merge may lower it to one of them.
+  std::set<uint64_t> order_versions;
+  // Above those of the shipment's events that were acknowledged before it was created.
+  int64_t min_order_version = 0;
   int visible_entry_count = 0;   // Meaningless once the event has expired.
   std::vector<PartId> part_ids;  // Every committed part that has contained it, oldest first.
 };

@@ -261,9 +261,19 @@ void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, Mod
       return other->stamp.commit_version < stamp.commit_version ||
              (!other->part_ids.empty() && other->part_ids.back() == entry.part.id);
     };
-    is_valid = stamp.order_version <= stamp.commit_version &&
+    // A stray part of format 1 has no order.
+    const bool is_in_order =
+        stamp.order_version == 0 || int64_t(stamp.order_version) >= event.min_order_version;
+    is_valid = is_in_order && !IsClockOrder(stamp.commit_version) &&
+               (stamp.order_version <= stamp.commit_version ||
+                (has_order_stamps_ && IsClockOrder(stamp.order_version))) &&
                std::ranges::all_of(model_.ListTimeline(event.GetRow().GetShipmentId()), is_earlier);
     model_.SetStamp(event, stamp);
+  } else if (has_order_stamps_ && IsLowerOrder(stamp.order_version, event.stamp.order_version)) {
+    is_valid = stamp.commit_version == event.stamp.commit_version &&
+               event.order_versions.contains(stamp.order_version);
+    model_.SetStamp(event, stamp);
+    world_.IncrementCounter("merge.lowered_order");
   }
   if (is_valid) return;
   verdict_.ReportSafetyViolation("commit order", "part {} has versions {:#x} and {:#x} for {}",

@@ -45,5 +45,8 @@ void CheckQuarantineCommands(SimulationRun& run);
 // In some seeds: every successful backup has the earlier events, and a restore counts all that are
 // readable.
 void CheckBackups(SimulationRun& run);
+// In some seeds: a restore, which crashes interrupt, leaves each event with the lower of its stored
+// and its copy's order version.
+void CheckRestoredOrder(SimulationRun& run);
 
 }  // namespace waybill

@@ -71,6 +71,7 @@ std::vector<std::string> ListUnreachedCounters(const CounterMap& counters, uint6
   std::vector<std::string> names = {"commit.full_chain",
                                     "log.reordered_append",
                                     "backup.checked",
+                                    "merge.lowered_order",
                                     "backup.damaged_file",
                                     "backup.finished_during_pause",
                                     "backup.restored",

@@ -101,6 +101,7 @@ SimulationResult RunSimulation(uint64_t seed, bool is_verbose) {
       RunSteps(run, {ConvergeReplicas, CheckLogLossWithoutHolders, ConvergeReplicas,
                      CheckFinalContents});
     }
+    RunSteps(run, {CheckRestoredOrder});
   });
 }
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "part/row_order.h"
 #include "unit/replica/test_rows.h"
 
 namespace waybill {
@@ -30,6 +31,41 @@ TEST(RowBatchTest, RefusesMalformedRowsAndRowsOfAnotherShard) {
             StatusCode::kInvalidArgument);
   rows.pop_back();
   EXPECT_EQ(RowBatch::Parse(rows, {}).status().code(), StatusCode::kInvalidArgument);
+}
+
+// Returns the part of a batch of new ties and, if it is set, a row with reinserted_version.
+GroupPart BuildTies(uint64_t first_order_version, std::optional<uint64_t> reinserted_version) {
+  std::string rows;
+  for (const std::string_view status : {"a", "b", "c"}) {
+    AppendRow({.shipment_id = "A", .presence_mask = GetStringFieldBit(0), .strings = {status}},
+              rows);
+  }
+  std::vector<std::shared_ptr<RowBatch>> batches = {RowBatch::Parse(rows, {}).value()};
+  if (reinserted_version) {
+    rows.clear();
+    AppendRow({.shipment_id = "A"}, rows);
+    batches.push_back(RowBatch::Parse(rows, {}, {&*reinserted_version, 1}).value());
+  }
+  return BuildGroupPart({kTestClusterId, {1, 1}, {}, kLatestFormats.part, 10}, batches,
+                        first_order_version)
+      .value();
+}
+
+TEST(RowBatchTest, OnlyTheOrderVersionFollowsTheClockAndReinsertedRows) {
+  const uint64_t now = ComputeClockOrder(1000);
+  for (const uint64_t first_order_version : {now, uint64_t{0}}) {
+    const GroupPart group = BuildTies(first_order_version, now + 50);
+    EXPECT_EQ(group.commit_version, 10);
+    EXPECT_EQ(group.order_version, now + 53);
+  }
+  EXPECT_EQ(BuildTies(now, std::nullopt).order_version, now + 2);
+  EXPECT_EQ(BuildTies(now, uint64_t(-5)).order_version, now + 2);
+}
+
+TEST(RowBatchTest, CommitVersionIsTheHighestOrderVersionBeforeTheFinalize) {
+  EXPECT_EQ(BuildTies(0, std::nullopt).commit_version, 12);
+  EXPECT_EQ(BuildTies(0, 50).commit_version, 53);
+  EXPECT_EQ(BuildTies(0, 50).order_version, 0);
 }
 
 TEST(RowBatchTest, RemovesOnlyStoredRows) {

@@ -1,0 +1,56 @@
+# One order stamp for equal times
+
+## Problem
+
+Events of one shipment and time sort by an order version, which was the log index of their commit and never
+changed. Three faults followed.
+
+- A rollback to a snapshot reuses log indexes, so nothing said which of two histories was the later one.
+- An event that was lost and sent again had a new version. A restore had to look up the ties in the cluster
+  and in the source, and to search for free versions between them. That took about 890 lines, could find no
+  room, failed beside 32 MiB of ties, and was quadratic: 200,000 ties did not finish in 150 s.
+- An export sorted ties by a hash, so `export | ingest` reversed half of all corrections.
+
+Each patch of the search opened another case; the `bug-*` entries on ties record them.
+
+## Options
+
+**Commit versions that follow the writer's clock.** This was on the main branch for a while. It orders
+histories, but leaves the search, depends on one clock, and takes the log index from the commit version, which
+a change feed needs.
+
+**A clock stamp alone.** A backup has A before B, a client sends A again, and the restore adds B with its old
+stamp: B precedes A. The stored stamp has to change.
+
+**Lowering inside the write.** A write of a duplicate with a lower stamp would rewrite its part. A restore sends
+batches of under 1 MiB, and a part has up to 128 MiB, so each part would be rewritten about a thousand times,
+within a write's timeout. Not built.
+
+**A second copy of the row with the lower stamp.** It breaks the invariant that an event is in one entry. Not built.
+
+## Choice
+
+The writer takes `max(previous + 1, 2^62 + the cluster's time in microseconds)`. The manifest keeps the previous
+value, through splits, shard merges and `recover`. Every copy keeps the stamp, and the lowest committed one wins.
+
+- **Microseconds.** A tie takes one step. With milliseconds, three ties in each of 500 commits a second would put
+  the stamps ever further ahead of the clock.
+- **Lowering is a separate step.** After a write with duplicates, `OrderRestorer` asks a replica for the rows that
+  are stored with a higher stamp. It collects up to 500,000 changes of 32 bytes, and a replica applies them with
+  merges of one input. The checker of such a merge gets the declared change of the stamp digest.
+- **Failed attempts lower nothing.** An insert part that a node has quarantined may never have committed. Its
+  retry may follow a tie that clients have already read before it. A merge output has only committed stamps.
+- **Older stamps.** Another cluster's log indexes move down by 2^54, below part format 1's 0. Subtracting, instead
+  of mapping into one range, keeps the order through successive restores.
+- **Cluster version 3** keeps release 3's default mapping and has no search. It refuses a restore that needs a
+  change, and names the finalize.
+- **Cursors.** A lowered row can cross a cursor. A version in the manifest would refuse every cursor of the shard,
+  and cannot cover a scan, whose token is the highest of several shards. So a cursor counts the ties before it.
+- **Exports** sort each run of ties on the replica, and read a run of over 1 MiB as a timeline does. A client
+  computes its cursor from a line, which has no stamp, so the replica finds the row by its tie breaker. A cursor of
+  the old format is refused only where the two orders differ, so that other clients keep working.
+
+## Limits
+
+Two events from before cluster version 4 with a rollback between them, and no `recover`, have only their log
+indexes. Release 3's search guessed some of these orders from the backup's manifest version, and got others wrong.

@@ -1,0 +1,167 @@
+#include "repair/order_restorer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "coordinator/reconnecting_call.h"
+#include "gateway/routing.h"
+#include "part/row_order.h"
+
+namespace waybill {
+namespace {
+
+// They fit in one frame, and a part of the largest size is rewritten about ten times.
+constexpr size_t kMaxChangeCount = 500'000;
+constexpr Duration kCompareTimeout = 30s;
+constexpr Duration kRewriteTimeout = 5min;
+constexpr Duration kRetryTimeout = 30s;
+constexpr Duration kRetryDelay = 100ms;
+
+Status MakeFinalizeError(std::string_view cause) {
+  return MakeError(StatusCode::kFailedPrecondition,
+                   "{}, so the order of equal times needs cluster version {}; run `waybill upgrade "
+                   "finalize`, and repeat the restore",
+                   cause, kOrderStampFeature.first_version);
+}
+
+// As release 3 does, which may continue the restore. The result is in epoch 0, which no cluster
+// uses, with 4 bits each for the age in restores and for the original epoch.
+std::optional<uint64_t> ImportIntoEpochZero(uint64_t version) {
+  constexpr int kIndexBitCount = kEpochShift - 8;
+  constexpr uint64_t kRestoreStep = uint64_t{16} << kIndexBitCount;
+  const uint64_t epoch = GetEpoch(version);
+  const uint64_t index = version - (epoch << kEpochShift);
+  if (version == 0) return 0;
+  if (epoch == 0 && version > kRestoreStep) return version - kRestoreStep;
+  if (epoch == 0 || epoch > 15 || index >> kIndexBitCount != 0) return std::nullopt;
+  return 15 * kRestoreStep + (epoch << kIndexBitCount) + index;
+}
+
+}  // namespace
+
+StatusOr<uint64_t> ImportOrderVersion(uint64_t version, RowOrigin origin, bool has_order_stamps) {
+  // Puts the first 64 epochs below 0, the order version of part format 1, and has room for 256
+  // restores in a row.
+  constexpr uint64_t kImportStep = uint64_t{64} << kEpochShift;
+  if (has_order_stamps) {
+    const bool is_kept = origin == RowOrigin::kThisCluster || IsClockOrder(version) ||
+                         IsLowerOrder(version, -kFirstClockOrder);
+    return is_kept ? version : version - kImportStep;
+  }
+  if (version < kFirstClockOrder) {
+    if (origin == RowOrigin::kThisCluster) return version;
+    if (const std::optional<uint64_t> result = ImportIntoEpochZero(version)) return *result;
+  }
+  return MakeFinalizeError(fmt::format("an event has order_version {:#x}", version));
+}
+
+Status OrderRestorer::ImportRows(RowOrigin origin, ReinsertedRows& rows) const {
+  const bool has_order_stamps = context_.topology->HasFeature(kOrderStampFeature);
+  for (uint64_t& version : rows.order_versions) {
+    ASSIGN_OR_RETURN(version, ImportOrderVersion(version, origin, has_order_stamps));
+  }
+  return OkStatus();
+}
+
+Task<Status> OrderRestorer::CompareRows(RowOrigin origin, ReinsertedRows rows) {
+  std::vector<uint64_t> hashes;
+  for (const RowView row : SplitRows(rows.bytes)) hashes.push_back(row.GetHash());
+  Status refusal;
+  const auto send_request = [&](HashRange hash_range, const proto::Process& node) {
+    return RequestComparison(origin, rows, hash_range, node, refusal);
+  };
+  const Status status = co_await CallShards(std::move(hashes), send_request);
+  if (absl::IsUnimplemented(status)) {
+    co_return MakeFinalizeError("some events were stored already, in a shard that runs release 3");
+  }
+  CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(refusal);
+  if (changes_.size() < kMaxChangeCount) co_return OkStatus();
+  co_return co_await CommitChanges();
+}
+
+Task<Status> OrderRestorer::RequestComparison(RowOrigin origin, const ReinsertedRows& rows,
+                                              HashRange hash_range, const proto::Process& node,
+                                              Status& refusal) {
+  proto::CompareOrderRequest request;
+  ToProto(hash_range, request.mutable_hash_range());
+  const std::vector<RowView> views = SplitRows(rows.bytes);
+  for (size_t index = 0; index < views.size(); ++index) {
+    if (!hash_range.Contains(views[index].GetHash())) continue;
+    request.mutable_rows()->append(views[index].GetBytes());
+    request.add_order_versions(rows.order_versions[index]);
+  }
+  CO_ASSIGN_OR_RETURN(
+      const proto::CompareOrderResponse response,
+      co_await CallWithReconnect(context_.runtime.clock, context_.rpc, kCompareOrderMethod, node,
+                                 request, kCompareTimeout));
+  if (context_.topology->HasFeature(kOrderStampFeature)) {
+    changes_.insert(changes_.end(), response.changes().begin(), response.changes().end());
+  } else if (!response.changes().empty() ||
+             // Version 4 imports such a row below the stored one.
+             (origin == RowOrigin::kOtherCluster && response.has_lower_stored_row())) {
+    refusal = MakeFinalizeError("some events are stored already at other positions");
+  }
+  co_return OkStatus();
+}
+
+Task<Status> OrderRestorer::CommitChanges() {
+  const std::vector<proto::OrderChange> changes = std::exchange(changes_, {});
+  std::vector<uint64_t> hashes;
+  hashes.reserve(changes.size());
+  for (const proto::OrderChange& change : changes) hashes.push_back(change.hash());
+  const auto send_request = [&](HashRange hash_range, const proto::Process& node) {
+    return RequestChanges(changes, hash_range, node);
+  };
+  co_return co_await CallShards(std::move(hashes), send_request);
+}
+
+Task<Status> OrderRestorer::RequestChanges(const std::vector<proto::OrderChange>& changes,
+                                           HashRange hash_range, const proto::Process& node) {
+  proto::LowerOrderRequest request;
+  ToProto(hash_range, request.mutable_hash_range());
+  for (const proto::OrderChange& change : changes) {
+    if (hash_range.Contains(change.hash())) *request.add_changes() = change;
+  }
+  while (true) {
+    CO_ASSIGN_OR_RETURN(
+        const proto::LowerOrderResponse response,
+        co_await CallWithReconnect(context_.runtime.clock, context_.rpc, kLowerOrderMethod, node,
+                                   request, kRewriteTimeout));
+    on_progress_();
+    if (response.is_finished()) co_return OkStatus();
+  }
+}
+
+Task<Status> OrderRestorer::CallShards(
+    std::vector<uint64_t> hashes,
+    std::function<Task<Status>(HashRange, const proto::Process&)> send_request) {
+  std::ranges::sort(hashes);
+  std::optional<TimePoint> deadline;
+  for (auto hash = hashes.begin(); hash != hashes.end();) {
+    const SharedTopology topology = context_.topology;
+    const proto::Shard& shard = GetShardForHash(*topology, *hash);
+    const HashRange hash_range = FromProto(shard.hash_range());
+    Status status = absl::UnimplementedError("no replica has the method");
+    for (const proto::ReplicaAssignment& replica : shard.replicas()) {
+      const Status result =
+          co_await send_request(hash_range, *topology->FindProcess(replica.node_id()));
+      if (!absl::IsUnimplemented(result)) status = result;
+      if (status.ok()) break;
+    }
+    if (status.ok()) {
+      hash = std::upper_bound(hash, hashes.end(), hash_range.last);
+      deadline.reset();
+      continue;
+    }
+    if (!deadline) deadline = context_.GetTime() + kRetryTimeout;
+    if (!IsRetryable(status) || context_.GetTime() >= *deadline) {
+      co_return AddContext(
+          status, fmt::format("cannot restore the order of equal times in shard {}", shard.id()));
+    }
+    co_await SleepFor(context_.runtime.clock, kRetryDelay);
+  }
+  co_return OkStatus();
+}
+
+}  // namespace waybill

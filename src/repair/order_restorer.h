@@ -1,0 +1,53 @@
+// The lowest committed order version of a row wins. See journal/order-stamps.md.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "proto/repair.pb.h"
+#include "repair/reinserted_rows.h"
+#include "replica/node_context.h"
+
+namespace waybill {
+
+// The cluster that assigned the order versions of reinserted rows.
+enum class RowOrigin : uint8_t { kThisCluster, kOtherCluster };
+
+// Keeps an order version from the clock. Another cluster's log indexes keep their order, and go
+// below this one's. Fails if that needs kOrderStampFeature, and has_order_stamps is false.
+StatusOr<uint64_t> ImportOrderVersion(uint64_t version, RowOrigin origin, bool has_order_stamps);
+
+// Lowers the order versions of stored rows to those of committed copies, in a backup or a
+// quarantine. A row that was lost and sent again so returns to its position.
+class OrderRestorer {
+ public:
+  explicit OrderRestorer(
+      NodeContext& context, std::function<void()> on_progress = [] {})
+      : context_(context), on_progress_(std::move(on_progress)) {}
+
+  // Applies ImportOrderVersion.
+  Status ImportRows(RowOrigin origin, ReinsertedRows& rows) const;
+  // Collects the changes for imported rows that have just been written. They must have committed
+  // with their order versions. Before cluster version 4, it fails if there is a change.
+  Task<Status> CompareRows(RowOrigin origin, ReinsertedRows rows);
+  bool HasChanges() const { return !changes_.empty(); }
+  // Each call rewrites the affected parts, so it should be rare.
+  Task<Status> CommitChanges();
+
+ private:
+  // Calls send_request with the hash range of each shard that has one of hashes, and each of its
+  // replicas, until one succeeds.
+  Task<Status> CallShards(
+      std::vector<uint64_t> hashes,
+      std::function<Task<Status>(HashRange, const proto::Process&)> send_request);
+  Task<Status> RequestComparison(RowOrigin origin, const ReinsertedRows& rows, HashRange hash_range,
+                                 const proto::Process& node, Status& refusal);
+  Task<Status> RequestChanges(const std::vector<proto::OrderChange>& changes, HashRange hash_range,
+                              const proto::Process& node);
+
+  NodeContext& context_;
+  std::function<void()> on_progress_;
+  std::vector<proto::OrderChange> changes_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,106 @@
+#include "repair/stored_order.h"
+
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "gateway/routing.h"
+#include "part/order_changes.h"
+#include "part/row_order.h"
+#include "replica/row_batch.h"
+
+namespace waybill {
+namespace {
+
+Task<StatusOr<std::shared_ptr<Replica>>> FindCurrentReplica(const NodeContext& context,
+                                                            ReplicaSet& replicas,
+                                                            HashRange hash_range) {
+  CO_ASSIGN_OR_RETURN(const proto::Shard* const shard,
+                      FindShardForRange(*context.topology, hash_range));
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, replicas.FindReplica(shard->id()));
+  proto::ReadOptions options;
+  options.set_consistency(proto::CONSISTENCY_STRONG);
+  CO_RETURN_IF_ERROR(co_await replica->WaitUntilFresh(options));
+  co_return replica;
+}
+
+StatusOr<proto::CompareOrderResponse> CompareParts(const RowBatch& batch,
+                                                   std::span<const VisiblePart> parts) {
+  const std::span<const RowView> rows = batch.GetRows();
+  std::vector<uint64_t> digests;
+  for (const RowView row : rows) digests.push_back(row.ComputeDigest());
+  proto::CompareOrderResponse response;
+  for (const auto& [part, visible_range] : parts) {
+    std::vector<uint32_t> indexes;
+    std::vector<RowStamp> stamps;
+    const Status status = part->FindRows(rows, digests, ReadMode::kBlocking, indexes, &stamps);
+    if (!status.ok()) return MakeError(StatusCode::kUnavailable, "cannot read a part: {}", status);
+    for (size_t match_index = 0; match_index < indexes.size(); ++match_index) {
+      const RowView row = rows[indexes[match_index]];
+      const uint64_t stored_version = stamps[match_index].order_version;
+      const uint64_t version = batch.FindOrderVersion(row).value_or(stored_version);
+      // After a split, the hidden copy of a row keeps its old stamp.
+      if (!visible_range.Contains(row.GetHash())) continue;
+      if (IsLowerOrder(stored_version, version)) response.set_has_lower_stored_row(true);
+      if (!IsLowerOrder(version, stored_version)) continue;
+      proto::OrderChange& change = *response.add_changes();
+      change.set_hash(row.GetHash());
+      change.set_time_us(row.GetTime());
+      change.set_row_digest(digests[indexes[match_index]]);
+      change.set_order_version(version);
+    }
+  }
+  return response;
+}
+
+}  // namespace
+
+Task<StatusOr<proto::CompareOrderResponse>> CompareStoredOrder(const NodeContext& context,
+                                                               ReplicaSet& replicas,
+                                                               proto::CompareOrderRequest request) {
+  WorkerPool& workers = context.runtime.workers;
+  const HashRange hash_range = FromProto(request.hash_range());
+  auto parse = [request = std::move(request), hash_range]() mutable {
+    const auto& versions = request.order_versions();
+    return RowBatch::Parse(std::move(*request.mutable_rows()), hash_range,
+                           {versions.data(), size_t(versions.size())});
+  };
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<RowBatch> batch,
+                      co_await RunOnWorker(workers, Lane::kBackfill, std::move(parse)));
+  CO_ASSIGN_OR_RETURN(const auto replica,
+                      co_await FindCurrentReplica(context, replicas, hash_range));
+  // Like the write, and unlike a read, this needs no lost part that cannot have the rows.
+  CO_ASSIGN_OR_RETURN(CandidateParts candidates,
+                      batch->SelectCandidates(replica->GetState().GetIndex(), 0));
+  co_return co_await RunOnWorker(
+      workers, Lane::kBackfill,
+      [batch, parts = std::move(candidates.parts)] { return CompareParts(*batch, parts); });
+}
+
+Task<StatusOr<proto::LowerOrderResponse>> LowerStoredOrder(const NodeContext& context,
+                                                           ReplicaSet& replicas,
+                                                           proto::LowerOrderRequest request) {
+  const HashRange hash_range = FromProto(request.hash_range());
+  auto sort_changes = [request = std::move(request)] {
+    std::vector<OrderChange> changes;
+    for (const proto::OrderChange& change : request.changes()) {
+      changes.push_back(
+          {change.hash(), change.time_us(), change.row_digest(), change.order_version()});
+    }
+    return std::make_shared<const OrderChanges>(std::move(changes));
+  };
+  auto changes =
+      co_await RunOnWorker(context.runtime.workers, Lane::kBackfill, std::move(sort_changes));
+  CO_ASSIGN_OR_RETURN(const auto replica,
+                      co_await FindCurrentReplica(context, replicas, hash_range));
+  if (!context.topology->HasFeature(kOrderStampFeature)) {
+    co_return absl::UnavailableError("the node has not learned of the finalize yet");
+  }
+  CO_ASSIGN_OR_RETURN(const bool is_finished,
+                      co_await replica->GetMerger().LowerOrder(std::move(changes)));
+  proto::LowerOrderResponse response;
+  response.set_is_finished(is_finished);
+  co_return response;
+}
+
+}  // namespace waybill

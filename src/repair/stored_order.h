@@ -1,0 +1,17 @@
+// A replica's answers to the requests of an OrderRestorer.
+#pragma once
+
+#include "proto/repair.pb.h"
+#include "replica/replica_set.h"
+
+namespace waybill {
+
+Task<StatusOr<proto::CompareOrderResponse>> CompareStoredOrder(const NodeContext& context,
+                                                               ReplicaSet& replicas,
+                                                               proto::CompareOrderRequest request);
+
+Task<StatusOr<proto::LowerOrderResponse>> LowerStoredOrder(const NodeContext& context,
+                                                           ReplicaSet& replicas,
+                                                           proto::LowerOrderRequest request);
+
+}  // namespace waybill
