@@ -40,6 +40,8 @@ waybill_add_mutation(no_quarantine replica shard_state_parts.cpp
   "context_.store.DeletePart(id);")
 waybill_add_mutation(no_recovery_restore recovery shard_restore.cpp
   "if (entries_.empty()) co_return OkStatus();" "co_return OkStatus();")
+waybill_add_mutation(no_part_reinsertion recovery part_reinsertion.cpp
+  "if (found == copies.end()) continue;" "reinserted[part.id] = part; continue;")
 waybill_add_mutation(no_part_census recovery part_census.cpp
   "if (journals.empty()) return;" "return;")
 # The driver and the record builder both test this evidence, so it removes the condition from both.
@@ -87,3 +89,5 @@ waybill_add_mutation(no_order_lowering repair order_restorer.cpp
   "if (hash_range.Contains(change.hash()))" "if (false)")
 waybill_add_mutation(uncommitted_order repair quarantine_restore.cpp
   "id.GetOrigin() == PartOrigin::kMerge" "true")
+waybill_add_mutation(no_pending_check manifest pending_parts.cpp
+  "entry.visible_range.Overlaps(hash_range) &&" "false &&")

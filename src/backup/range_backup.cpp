@@ -35,7 +35,7 @@ class RangeBackup {
     options.set_consistency(proto::CONSISTENCY_STRONG);
     CO_RETURN_IF_ERROR(co_await context_.replicas.WaitUntilFresh(hash_range_, options));
     CO_ASSIGN_OR_RETURN(const ShardState* const state, FindState());
-    CO_RETURN_IF_ERROR(CheckIsComplete(*state));
+    had_pending_parts_ = !state->GetManifest().GetPendingParts().empty();
     start_version_ = state->GetVersion();
     CO_RETURN_IF_ERROR(co_await FollowManifest());
     CO_RETURN_IF_ERROR(co_await WaitForInsertMerge());
@@ -56,10 +56,6 @@ class RangeBackup {
 
   StatusOr<const ShardState*> FindState() const {
     return context_.FindState(hash_range_, start_version_);
-  }
-
-  Status CheckIsComplete(const ShardState& state) const {
-    return CheckNoPendingPart(state.GetManifest(), hash_range_, {.first = state.GetCutoff()});
   }
 
   // Copies merged parts in rounds, and pins only those in transit, until few bytes are missing.
@@ -107,23 +103,26 @@ class RangeBackup {
   Task<Status> PinSnapshot() {
     for (const TimePoint deadline = clock_.GetTime() + kMissingPartTimeout;;) {
       CO_ASSIGN_OR_RETURN(const ShardState* const state, FindState());
-      CO_RETURN_IF_ERROR(CheckIsComplete(*state));
-      // A loss may have been accepted since the start, and its salvaged rows are later inserts.
-      const LogIndex min_version =
-          state->GetManifest().GetLosses().empty() ? start_version_ : state->GetVersion();
-      const RangeSnapshot snapshot = SelectSnapshot(state->GetIndex(), hash_range_, min_version);
+      const Manifest& manifest = state->GetManifest();
+      // The rows of a part that has been pending since the start are in later inserts.
+      const bool has_reinserted_rows = had_pending_parts_ || !manifest.GetLosses().empty();
+      const RangeSnapshot snapshot =
+          SelectSnapshot(state->GetIndex(), hash_range_,
+                         has_reinserted_rows ? state->GetVersion() : start_version_);
       const auto missing = std::ranges::find_if(snapshot.parts, [this](const LivePart* part) {
         return !part->stored && !origins_.contains(part->entry.part.id);
       });
-      if (missing == snapshot.parts.end()) {
+      const Status status =
+          missing == snapshot.parts.end()
+              ? CheckNoPendingPart(manifest, hash_range_, {.first = state->GetCutoff()})
+              : MakeError(StatusCode::kUnavailable, "the replica of shard {} lacks part {}",
+                          state->GetShardId(), (*missing)->entry.part.id);
+      if (status.ok()) {
         cutoff_us_ = state->GetCutoff();
-        losses_ = state->GetManifest().GetLosses();
+        losses_ = manifest.GetLosses();
         co_return QueueSnapshot(snapshot);
       }
-      if (clock_.GetTime() >= deadline) {
-        co_return MakeError(StatusCode::kUnavailable, "the replica of shard {} lacks part {}",
-                            state->GetShardId(), (*missing)->entry.part.id);
-      }
+      if (clock_.GetTime() >= deadline) co_return status;
       co_await SleepFor(clock_, kPollInterval);
     }
   }
@@ -266,6 +265,7 @@ class RangeBackup {
   proto::BackupTaskResponse& response_;
   const HashRange hash_range_;
   LogIndex start_version_ = 0;
+  bool had_pending_parts_ = false;  // At start_version_.
   // Of the parts that are known to be in the directory.
   absl::flat_hash_map<PartId, Origin> origins_;
   std::deque<QueuedPart> queue_;

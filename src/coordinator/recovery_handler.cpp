@@ -167,8 +167,7 @@ Task<StatusOr<proto::InspectLogResponse>> RecoveryHandler::HandleInspectLog(
   if (topology == nullptr) co_return response;
   *response.mutable_topology() = topology->GetMessage();
   response.set_state_index(follower_.GetState().GetIndex());
-  if (!tail.NeedsRecovery()) co_return response;
-  AddLastInserts(follower_.GetState(), response);
+  if (tail.NeedsRecovery()) AddLastInserts(follower_.GetState(), response);
   AddPendingParts(follower_.GetState(), response);
   co_return response;
 }

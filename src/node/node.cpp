@@ -17,6 +17,7 @@
 #include "node/segment_skip.h"
 #include "node/undecided_parts.h"
 #include "query/query_service.h"
+#include "recovery/part_reinsertion.h"
 #include "recovery/shard_restore.h"
 #include "recovery/survey_service.h"
 #include "repair/repair_service.h"
@@ -330,6 +331,7 @@ class Node::Implementation {
     shard.Spawn(keeper_.MarkWhenIntact(shard));
     shard.Spawn(ReinsertUndecidedParts(*context_, shard, MakeRestoreWriter(),
                                        [this] { replicas_.RequestSync(); }));
+    shard.Spawn(WatchPendingParts(*context_, shard, coordinators_, MakeRestoreWriter()));
     const ReplicaId replica_id = shard.GetReplicaId();
     if (!IsRestoringReplica(*topology_->FindShard(shard.GetShardId()), replica_id)) return;
     if (!keeper_.IsIntactWithin(shard.GetHashRange())) {
@@ -337,7 +339,7 @@ class Node::Implementation {
                {{"shard", shard.GetShardId()}});
       return;
     }
-    shard.Spawn(RestoreShardQuarantine(*context_, shard, MakeRestoreWriter()));
+    shard.Spawn(RestoreShardQuarantine(*context_, shard, coordinators_, MakeRestoreWriter()));
   }
 
   RowWriter MakeRestoreWriter() {

@@ -161,6 +161,16 @@ Status ClusterSurvey::AddTopology(const proto::Topology& topology) {
   return OkStatus();
 }
 
+Status ClusterSurvey::AddLog(const proto::InspectLogResponse& log, LogIndex head_index) {
+  // Release 3 sends no state_index.
+  LogIndex index = std::max(log.state_index(), log.topology().version());
+  for (const proto::ManifestEntry& entry : log.last_inserts()) {
+    index = std::max(index, entry.last_insert_version());
+  }
+  if (index > head_index) current_coordinators_.insert(log.header().rpc_address());
+  return AddTopology(log.topology());
+}
+
 Status ClusterSurvey::AddNode(const proto::SurveyNodeResponse& node) {
   RETURN_IF_ERROR(CheckClusterId(node.cluster_id(), fmt::format("node {:?}", node.node_name())));
   RETURN_IF_ERROR(AddTopology(node.topology()));
@@ -242,72 +252,53 @@ Status ClusterSurvey::CheckIntactReplicas(bool allows_data_loss) const {
       allows_data_loss ? "no intact replica" : "more than one replica that is not intact", details);
 }
 
-std::vector<proto::Process> ClusterSurvey::ListWitnesses(HashRange range) const {
-  std::vector<proto::Process> processes;
-  for (const proto::Process& process : topology_.processes()) {
-    const auto witness = witnesses_.find(process.name());
-    if (witness == witnesses_.end() || !IsIntact(&witness->second, range)) continue;
-    processes.emplace_back(process).set_rpc_address(witness->second.rpc_address());
-  }
-  return processes;
-}
-
 std::string ClusterSurvey::DescribeUncertainty(const Topology& topology, const proto::Shard& shard,
-                                               const CurrentRanges& current_ranges,
-                                               const std::vector<std::string>& absent_nodes) const {
+                                               const CurrentRanges& current_ranges) const {
   const HashRange range = FromProto(shard.hash_range());
   std::vector<std::string> causes;
   std::vector<std::string> unproven_names;
-  bool has_emptied_replica = false;
   for (const proto::ReplicaAssignment& replica : shard.replicas()) {
     const std::string& name = topology.FindProcess(replica.node_id())->name();
     const ReplicaCondition condition = GetCondition(topology, replica, range);
     const auto current = current_ranges.find(name);
-    const auto witness = witnesses_.find(name);
-    if (witness != witnesses_.end() &&
-        HashRangeSet(witness->second.intact_ranges()).Contains(range)) {
-      continue;
-    }
     if (condition == ReplicaCondition::kAbsent) {
       causes.push_back(name + " did not answer");
     } else if (condition == ReplicaCondition::kEmptied) {
       causes.push_back(name + " was emptied");
-      has_emptied_replica = true;
     } else if (condition == ReplicaCondition::kIntact &&
                (current == current_ranges.end() || !current->second.Contains(range))) {
       unproven_names.push_back(name);
     }
   }
-  if (!causes.empty() && !unproven_names.empty()) {
+  if (causes.empty()) return "";
+  if (!unproven_names.empty()) {
     return fmt::format("; shard {}: {}, and {} cannot show being current", shard.id(),
                        fmt::join(causes, ", "), fmt::join(unproven_names, " and "));
   }
-  // The emptied node may have been the only one that knew of a new replica.
-  if (!has_emptied_replica || absent_nodes.empty()) return "";
-  return fmt::format("; shard {}: {}, and {}, which may have become a replica, did not answer",
-                     shard.id(), fmt::join(causes, ", "), absent_nodes.front());
+  // The others may have been cut off while a new replica joined. Its appender knows of it.
+  for (const proto::Process& process : topology_.processes()) {
+    if (process.role() == proto::ROLE_COORDINATOR &&
+        !current_coordinators_.contains(process.rpc_address())) {
+      return fmt::format("; shard {}: {}, and {} cannot show that no other replica was added",
+                         shard.id(), fmt::join(causes, ", "), process.name());
+    }
+  }
+  return "";
 }
 
 Status ClusterSurvey::CheckAbsentReplicas(const CurrentRanges& current_ranges) const {
   const Topology topology(topology_);
-  std::vector<std::string> absent_nodes;
-  for (const proto::Process& process : topology_.processes()) {
-    if (process.role() == proto::ROLE_NODE && FindNode(process) == nullptr &&
-        !witnesses_.contains(process.name())) {
-      absent_nodes.push_back(process.name());
-    }
-  }
   std::string details;
   size_t failed_count = 0;
   for (const proto::Shard& shard : topology_.shards()) {
-    const std::string detail = DescribeUncertainty(topology, shard, current_ranges, absent_nodes);
+    const std::string detail = DescribeUncertainty(topology, shard, current_ranges);
     if (!detail.empty() && ++failed_count <= kMaxDescribedShardCount) details += detail;
   }
   if (failed_count == 0) return OkStatus();
   return MakeError(StatusCode::kFailedPrecondition,
                    "{} of {} shards have an absent or emptied replica that may have held the only "
                    "copy of events{}; if its data cannot return, and no other data directory is an "
-                   "old copy, pass --allow-absent",
+                   "old copy or missing, pass --allow-absent",
                    failed_count, topology_.shards_size(), details);
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,8 +21,10 @@ using CurrentRanges = std::map<std::string, HashRangeSet>;
 // What the nodes of one cluster have answered.
 class ClusterSurvey {
  public:
-  // Both fail with kFailedPrecondition for another cluster than the earlier calls named.
+  // All three fail with kFailedPrecondition for another cluster than the earlier calls named.
   Status AddTopology(const proto::Topology& topology);
+  // head_index is that of the log that is being replaced.
+  Status AddLog(const proto::InspectLogResponse& log, LogIndex head_index);
   Status AddNode(const proto::SurveyNodeResponse& node);
 
   // The newest topology so far, with the processes of all of them; without shards if there is none.
@@ -39,11 +42,6 @@ class ClusterSurvey {
   Status CheckAbsentReplicas(const CurrentRanges& current_ranges) const;
   // Treats the node as absent.
   void RemoveNode(const std::string& name) { nodes_.erase(name); }
-  // The same for a node whose journals list each of its parts of which no restoring node has a
-  // copy. They show what the others lack, so those need not be known to be current.
-  void MarkAsWitness(const std::string& name) { witnesses_.insert(nodes_.extract(name)); }
-  // The witnesses that are intact for any hash in range.
-  std::vector<proto::Process> ListWitnesses(HashRange range) const;
   // The topology of a new epoch. No process is registered, every replica is active, and every node
   // that is intact for a hash has a replica of its shard, which has yet to restore its quarantine.
   proto::Topology MakeRecoveredTopology(uint64_t epoch) const;
@@ -58,10 +56,9 @@ class ClusterSurvey {
   // Empty if shard has enough intact replicas.
   std::string DescribeShortage(const Topology& topology, const proto::Shard& shard,
                                bool allows_data_loss) const;
-  // Empty if shard passes CheckAbsentReplicas. absent_nodes are those of the whole cluster.
+  // Empty if shard passes CheckAbsentReplicas.
   std::string DescribeUncertainty(const Topology& topology, const proto::Shard& shard,
-                                  const CurrentRanges& current_ranges,
-                                  const std::vector<std::string>& absent_nodes) const;
+                                  const CurrentRanges& current_ranges) const;
   void RecoverReplicas(const Topology& topology, uint64_t epoch, proto::Shard& shard,
                        ReplicaId& last_replica_id) const;
 
@@ -71,7 +68,8 @@ class ClusterSurvey {
   proto::Topology topology_;
   proto::Topology newest_stored_topology_;  // Of the nodes, without that of the log.
   std::map<std::string, proto::SurveyNodeResponse> nodes_;  // By name, without topologies.
-  std::map<std::string, proto::SurveyNodeResponse> witnesses_;
+  // The addresses of the coordinators that have run since before the loss of the log.
+  std::set<std::string> current_coordinators_;
 };
 
 }  // namespace waybill

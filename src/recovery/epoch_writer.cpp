@@ -2,13 +2,9 @@
 
 #include "common/version.h"
 #include "manifest/log_record.h"
-#include "manifest/operation_table.h"
 
 namespace waybill {
 namespace {
-
-// An older coordinator counts the operations of each epoch from 1.
-constexpr Feature kEpochOperationIdsFeature{"operation ids that depend on the epoch", 3};
 
 constexpr const char* kUploadFreezeReason =
     "a recovery is running or was interrupted; nothing is deleted; if `waybill recover` has ended, "
@@ -45,13 +41,15 @@ std::string EpochWriter::MakeEntryRecord(ShardId shard_id, std::span<const Manif
   return FinishRecord(std::move(record), false);
 }
 
-std::string EpochWriter::MakeLastRecord() {
+std::string EpochWriter::MakePendingRecord(ShardId shard_id,
+                                           std::span<const ManifestEntry> entries) {
   proto::LogRecord record;
-  if (!kEpochOperationIdsFeature.IsEnabledIn(topology_.cluster_version())) {
-    *record.mutable_operation() = OperationTable::MakeIdReservation(GetNextIndex());
-  }
-  return FinishRecord(std::move(record), true);
+  proto::ShardEdit& edit = AddEdit(record, shard_id);
+  for (const ManifestEntry& entry : entries) ToProto(entry, edit.add_pending_parts());
+  return FinishRecord(std::move(record), false);
 }
+
+std::string EpochWriter::MakeLastRecord() { return FinishRecord({}, true); }
 
 LogIndex EpochWriter::GetNextIndex() const {
   return head_.index() == 0 ? topology_.version() : head_.index() + 1;

@@ -20,6 +20,7 @@ class EpochWriter {
   // Each returns a serialized LogRecord.
   std::string MakeFirstRecord(uint64_t head_order_version = 0);
   std::string MakeEntryRecord(ShardId shard_id, std::span<const ManifestEntry> entries);
+  std::string MakePendingRecord(ShardId shard_id, std::span<const ManifestEntry> entries);
   std::string MakeLastRecord();
 
   // That of the record that was made last.

@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "manifest/retention.h"
 #include "recovery/retry.h"
 #include "runtime/task_group.h"
 
@@ -25,8 +26,12 @@ std::vector<proto::Process> ListRunningReplicas(const proto::ClusterStatusRespon
 class ManifestVerifier {
  public:
   ManifestVerifier(Clock& clock, CoordinatorClient& coordinators, ReplicaSurvey& survey,
-                   Duration timeout)
-      : clock_(clock), coordinators_(coordinators), survey_(survey), timeout_(timeout) {}
+                   EntriesByShard unrecorded_parts, Duration timeout)
+      : clock_(clock),
+        coordinators_(coordinators),
+        survey_(survey),
+        unrecorded_parts_(std::move(unrecorded_parts)),
+        timeout_(timeout) {}
 
   Task<Status> VerifyShards() {
     CO_ASSIGN_OR_RETURN(const proto::ClusterStatusResponse status, co_await FetchStatus());
@@ -44,7 +49,7 @@ class ManifestVerifier {
         shares[index % shares.size()].push_back(parts[index]);
       }
       for (std::vector<PartInfo>& share : shares) {
-        verifications.Spawn(VerifyParts(shard.id(), nodes, std::move(share)));
+        verifications.Spawn(VerifyParts(nodes, std::move(share)));
         std::ranges::rotate(nodes, nodes.begin() + 1);
       }
     }
@@ -76,6 +81,12 @@ class ManifestVerifier {
     }
     const proto::ManifestSnapshot& snapshot = response.updates(0).snapshot();
     std::vector<PartInfo> parts;
+    for (const ManifestEntry& entry : unrecorded_parts_[shard_id]) {
+      if (!entry.part.IsExpired(ReadCutoff(snapshot))) parts.push_back(entry.part);
+    }
+    for (const proto::ManifestEntry& entry : snapshot.pending_parts()) {
+      parts.push_back(FromProto(entry).part);
+    }
     for (const proto::ManifestEntry& entry : snapshot.entries()) {
       const PartInfo part = FromProto(entry).part;
       if (GetEpoch(part.id.incarnation) < GetEpoch(snapshot.version())) parts.push_back(part);
@@ -83,16 +94,15 @@ class ManifestVerifier {
     co_return parts;
   }
 
-  Task<> VerifyParts(ShardId shard_id, std::vector<proto::Process> nodes,
-                     std::vector<PartInfo> parts) {
+  Task<> VerifyParts(std::vector<proto::Process> nodes, std::vector<PartInfo> parts) {
     const auto damaged_parts =
-        co_await survey_.FindDamagedParts(shard_id, std::move(nodes), std::move(parts));
+        co_await survey_.FindDamagedParts(std::move(nodes), std::move(parts));
     error_.Update(damaged_parts.status());
     if (!damaged_parts.ok()) co_return;
     for (const PartInfo& part : *damaged_parts) missing_ids_.insert(part.id);
   }
 
-  // A merge or an expiry may have deleted the parts meanwhile.
+  // A merge, an expiry or a reinsertion may have removed the parts meanwhile.
   Task<Status> CheckPartsAreRetired() {
     CO_ASSIGN_OR_RETURN(const proto::ClusterStatusResponse status, co_await FetchStatus());
     std::vector<std::string> losses;
@@ -116,6 +126,7 @@ class ManifestVerifier {
   Clock& clock_;
   CoordinatorClient& coordinators_;
   ReplicaSurvey& survey_;
+  EntriesByShard unrecorded_parts_;
   const Duration timeout_;
   std::set<PartId> missing_ids_;
   Status error_;
@@ -124,8 +135,9 @@ class ManifestVerifier {
 }  // namespace
 
 Task<Status> VerifyRecoveredParts(Clock& clock, CoordinatorClient& coordinators,
-                                  ReplicaSurvey& survey, Duration timeout) {
-  ManifestVerifier verifier(clock, coordinators, survey, timeout);
+                                  ReplicaSurvey& survey, EntriesByShard unrecorded_parts,
+                                  Duration timeout) {
+  ManifestVerifier verifier(clock, coordinators, survey, std::move(unrecorded_parts), timeout);
   co_return co_await verifier.VerifyShards();
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -25,10 +26,10 @@ struct SurveyOptions {
   std::function<void(const Status&)> on_wait;
 };
 
-// Asks the seeds, and every node in topology or in a node's answer. topology may be empty. Fails
-// as ClusterSurvey's checks do. It adds to current_ranges, which a fenced node no longer reports.
+// Asks the seeds, and every node in the coordinators' logs or in a node's answer. Fails as
+// ClusterSurvey's checks do. It adds to current_ranges, which a fenced node no longer reports.
 Task<StatusOr<ClusterSurvey>> SurveyNodes(Runtime& runtime, RpcClient& rpc,
-                                          proto::Topology topology, SurveyOptions options,
-                                          CurrentRanges& current_ranges);
+                                          std::span<const proto::InspectLogResponse> logs,
+                                          SurveyOptions options, CurrentRanges& current_ranges);
 
 }  // namespace waybill

@@ -4,44 +4,94 @@
 #include <functional>
 #include <ranges>
 
+#include "manifest/accepted_loss.h"
+#include "manifest/quorum.h"
 #include "recovery/hash_range_set.h"
 
 namespace waybill {
 
 PartCensus::PartCensus(HashRange shard_range, int64_t cutoff_us,
-                       std::vector<proto::SurveyReplicaResponse> replicas)
-    : shard_range_(shard_range), replicas_(std::move(replicas)) {
+                       std::vector<proto::SurveyReplicaResponse> replicas, size_t absent_count)
+    : shard_range_(shard_range),
+      cutoff_us_(cutoff_us),
+      absent_count_(absent_count),
+      replicas_(std::move(replicas)) {
   std::map<std::pair<PartId, uint64_t>, size_t> file_counts;
-  for (const proto::SurveyReplicaResponse& replica : replicas_) {
+  for (size_t index = 0; index < replicas_.size(); ++index) {
+    const proto::SurveyReplicaResponse& replica = replicas_[index];
     for (const auto& file : replica.files())
       ++file_counts[{FromProto(file.id()), file.byte_count()}];
-  }
-  const size_t required_file_count = std::max<size_t>(replicas_.size(), 2);
-  for (size_t index = 0; index < replicas_.size(); ++index) {
-    for (const proto::SurveyedJournal& surveyed : replicas_[index].journals()) {
-      Journal journal{index, FromProto(surveyed.hash_range()), surveyed.manifest().version()};
-      for (const proto::ManifestEntry& message : surveyed.manifest().entries()) {
-        const ManifestEntry entry = FromProto(message);
-        const PartInfo& part = entry.part;
-        if (!entry.visible_range.Overlaps(shard_range) || part.IsExpired(cutoff_us)) continue;
-        journal.entries.push_back(entry);
-        if (file_counts[{part.id, part.byte_count}] == required_file_count)
-          file_ids_.insert(part.id);
-      }
-      journals_.push_back(std::move(journal));
+    for (const proto::SurveyedJournal& journal : replica.journals()) AddJournal(index, journal);
+    for (const proto::PartId& id : replica.undescribed_parts()) {
+      unlisted_parts_[FromProto(id)].replica_indexes.push_back(index);
+    }
+    for (const proto::ManifestEntry& entry : replica.unlisted_parts()) {
+      UnlistedPart& part = unlisted_parts_[FromProto(entry.id())];
+      part.info = FromProto(entry).part;
+      part.replica_indexes.push_back(index);
     }
   }
+  std::erase_if(unlisted_parts_, [this](const auto& element) {
+    const std::optional<PartInfo>& info = element.second.info;
+    return journaled_ids_.contains(element.first) || (info && info->IsExpired(cutoff_us_));
+  });
   std::ranges::stable_sort(journals_, std::greater(), &Journal::version);
+  const size_t required_file_count = std::max<size_t>(replicas_.size(), 2);
+  for (const Journal& journal : journals_) {
+    for (const ManifestEntry& entry : journal.entries) {
+      const PartInfo& part = entry.part;
+      if (file_counts[{part.id, part.byte_count}] == required_file_count) file_ids_.insert(part.id);
+    }
+  }
+}
+
+void PartCensus::AddJournal(size_t replica_index, const proto::SurveyedJournal& surveyed) {
+  const Manifest manifest(surveyed.manifest());
+  Journal& journal = journals_.emplace_back(replica_index, FromProto(surveyed.hash_range()),
+                                            manifest.GetVersion());
+  for (const proto::PartId& id : surveyed.retired_parts()) journaled_ids_.insert(FromProto(id));
+  for (const auto& [id, entry] : manifest.GetEntries()) {
+    journaled_ids_.insert(id);
+    if (IsRelevant(entry)) journal.entries.push_back(entry);
+  }
+  for (const auto& [id, entry] : manifest.GetPendingParts()) {
+    journaled_ids_.insert(id);
+    if (IsRelevant(entry) && !MayHoldLostRows(manifest.GetLosses(), entry)) {
+      journal.pending_parts.push_back(entry);
+    }
+  }
+}
+
+void PartCensus::AddPendingParts(const proto::InspectLogResponse& log) {
+  for (const proto::ManifestEntry& message : log.pending_parts()) {
+    const ManifestEntry entry = FromProto(message);
+    for (Journal& journal : journals_) {
+      if (IsRelevant(entry) && journal.version <= log.state_index()) {
+        journal.pending_parts.push_back(entry);
+      }
+    }
+  }
+}
+
+LogIndex PartCensus::FindHighestVersion(HashRange range) const {
+  for (const Journal& journal : journals_) {
+    if (journal.hash_range.Overlaps(range)) return journal.version;
+  }
+  return 0;
 }
 
 std::vector<PartInfo> PartCensus::ListUnverifiedParts() const {
   std::set<PartId> ids;
   std::vector<PartInfo> parts;
+  const auto add_part = [&](const PartInfo& part) {
+    if (!HasIntactCopy(part.id) && ids.insert(part.id).second) parts.push_back(part);
+  };
   for (const Journal& journal : journals_) {
-    for (const ManifestEntry& entry : journal.entries) {
-      const PartId id = entry.part.id;
-      if (!HasIntactCopy(id) && ids.insert(id).second) parts.push_back(entry.part);
-    }
+    for (const ManifestEntry& entry : journal.entries) add_part(entry.part);
+    for (const ManifestEntry& entry : journal.pending_parts) add_part(entry.part);
+  }
+  for (const auto& [id, part] : unlisted_parts_) {
+    if (part.info) add_part(*part.info);
   }
   return parts;
 }
@@ -55,17 +105,6 @@ void PartCensus::AddVerifiedCopies(const proto::VerifyCopiesResponse& copies) {
   for (const proto::PartId& id : copies.other_ids()) other_ids_.insert(FromProto(id));
 }
 
-void PartCensus::PresumeInserts(size_t replica_index) {
-  for (const Journal& journal : journals_) {
-    if (journal.replica_index != replica_index) continue;
-    for (const ManifestEntry& entry : journal.entries) {
-      if (entry.level != 0 || HasIntactCopy(entry.part.id)) continue;
-      other_ids_.insert(entry.part.id);
-      presumed_ids_.insert(entry.part.id);
-    }
-  }
-}
-
 PartAccount PartCensus::AccountForParts() const {
   std::vector<HashRange> journal_ranges;
   journal_ranges.reserve(journals_.size());
@@ -73,6 +112,15 @@ PartAccount PartCensus::AccountForParts() const {
   PartAccount account;
   for (const HashRange range : PartitionRange(shard_range_, journal_ranges)) {
     AccountForRange(range, account);
+  }
+  // A holder that has deleted its copy has journaled the merge, so the others never committed.
+  for (const auto& [id, part] : unlisted_parts_) {
+    if (!HasWriteQuorum(part.replica_indexes.size() + absent_count_)) continue;
+    if (part.info && HasIntactCopy(id)) {
+      account.needed_parts.emplace(id, *part.info);
+    } else if (id.GetOrigin() != PartOrigin::kMerge) {
+      account.damaged_unlisted_parts.emplace(id, part.replica_indexes.front());
+    }
   }
   return account;
 }
@@ -95,6 +143,12 @@ void PartCensus::AccountForRange(HashRange range, PartAccount& account) const {
       account.incomplete_replica_indexes.insert(journals.front().replica_index);
     }
   }
+  for (const ManifestEntry& entry : journals.front().pending_parts) {
+    if (!entry.visible_range.Overlaps(range)) continue;
+    const bool is_intact = HasIntactCopy(entry.part.id);
+    (is_intact ? account.needed_parts : account.lost_parts).emplace(entry.part.id, entry.part);
+    if (!is_intact) account.incomplete_replica_indexes.insert(journals.front().replica_index);
+  }
 }
 
 bool PartCensus::AddSubstitutes(const ManifestEntry& entry, HashRange range, const Journal& journal,
@@ -115,7 +169,7 @@ bool PartCensus::AddSubstitutes(const ManifestEntry& entry, HashRange range, con
 }
 
 std::vector<proto::SurveyReplicaResponse> PartCensus::ListIntactFiles(
-    const std::map<PartId, PartInfo>& needed_parts, bool includes_presumed_parts) const {
+    const std::map<PartId, PartInfo>& needed_parts) const {
   std::vector<proto::SurveyReplicaResponse> replicas = replicas_;
   for (proto::SurveyReplicaResponse& replica : replicas) {
     auto& files = *replica.mutable_files();
@@ -126,7 +180,6 @@ std::vector<proto::SurveyReplicaResponse> PartCensus::ListIntactFiles(
   }
   for (const auto& [id, part] : needed_parts) {
     if (!other_ids_.contains(id)) continue;
-    if (presumed_ids_.contains(id) && !includes_presumed_parts) continue;
     proto::PartFile& file = *replicas.front().add_files();
     ToProto(id, file.mutable_id());
     file.set_byte_count(part.byte_count);

@@ -1,8 +1,10 @@
 // Decides whether the answering replicas of a shard still have every event that their journals
-// list. Performs no I/O. journal/recovery-evidence.md has the argument.
+// list, or that may have committed after those. Performs no I/O. journal/recovery-evidence.md has
+// the argument.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -12,33 +14,41 @@
 namespace waybill {
 
 struct PartAccount {
-  // Together they have every listed event, except those of lost_parts.
+  // Together they have every event that may be acknowledged, except those of the parts below.
   std::map<PartId, PartInfo> needed_parts;
   std::map<PartId, PartInfo> lost_parts;
   // The replicas whose journals list lost_parts.
   std::set<size_t> incomplete_replica_indexes;
+  // The insert parts that no journal lists, that may have had two holders, and that have no intact
+  // copy. Each has the index of a replica with a damaged one.
+  std::map<PartId, size_t> damaged_unlisted_parts;
 };
 
 class PartCensus {
  public:
+  // absent_count is the number of the shard's other replicas.
   PartCensus(HashRange shard_range, int64_t cutoff_us,
-             std::vector<proto::SurveyReplicaResponse> replicas);
+             std::vector<proto::SurveyReplicaResponse> replicas, size_t absent_count = 0);
 
-  // The listed parts of which no intact copy is known. A part of which every one of several
+  // Adds those of log to the journals that are not newer.
+  void AddPendingParts(const proto::InspectLogResponse& log);
+
+  // The parts of which no intact copy is known. A part of which every one of several
   // replicas has a file counts as intact unread, so the work follows the lag, not the shard's size.
   std::vector<PartInfo> ListUnverifiedParts() const;
   // Makes these parts unverified, whatever files the replicas have.
   void DistrustFiles(const std::set<PartId>& ids);
   void AddVerifiedCopies(const proto::VerifyCopiesResponse& copies);
-  // Counts the unverified level 0 parts in the journals of that replica as intact.
-  void PresumeInserts(size_t replica_index);
 
   PartAccount AccountForParts() const;
+  // Whether a journal lists or retires the part, or it has an intact copy.
+  bool ExplainsPart(PartId id) const { return journaled_ids_.contains(id) || HasIntactCopy(id); }
+  // Of the journals that overlap range.
+  LogIndex FindHighestVersion(HashRange range) const;
   // The answers without the files that are not known to be intact. Those of needed_parts that are
   // only in segments or quarantines are added as files, so that the new manifest lists them.
   std::vector<proto::SurveyReplicaResponse> ListIntactFiles(
-      const std::map<PartId, PartInfo>& needed_parts = {},
-      bool includes_presumed_parts = true) const;
+      const std::map<PartId, PartInfo>& needed_parts = {}) const;
   const std::vector<proto::SurveyReplicaResponse>& GetReplicas() const { return replicas_; }
 
  private:
@@ -46,8 +56,19 @@ class PartCensus {
     size_t replica_index = 0;
     HashRange hash_range;
     LogIndex version = 0;
-    std::vector<ManifestEntry> entries;  // Within the shard, and not expired.
+    std::vector<ManifestEntry> entries;        // Within the shard, and not expired.
+    std::vector<ManifestEntry> pending_parts;  // The same.
   };
+
+  struct UnlistedPart {
+    std::optional<PartInfo> info;
+    std::vector<size_t> replica_indexes;
+  };
+
+  bool IsRelevant(const ManifestEntry& entry) const {
+    return entry.visible_range.Overlaps(shard_range_) && !entry.part.IsExpired(cutoff_us_);
+  }
+  void AddJournal(size_t replica_index, const proto::SurveyedJournal& surveyed);
 
   bool HasIntactCopy(PartId id) const { return file_ids_.contains(id) || other_ids_.contains(id); }
   void AccountForRange(HashRange range, PartAccount& account) const;
@@ -56,11 +77,14 @@ class PartCensus {
                       PartAccount& account) const;
 
   HashRange shard_range_;
+  int64_t cutoff_us_;
+  size_t absent_count_;
   std::vector<proto::SurveyReplicaResponse> replicas_;
   std::vector<Journal> journals_;  // Newest first.
+  std::set<PartId> journaled_ids_;
+  std::map<PartId, UnlistedPart> unlisted_parts_;
   std::set<PartId> file_ids_;
   std::set<PartId> other_ids_;
-  std::set<PartId> presumed_ids_;  // A subset of other_ids_.
 };
 
 }  // namespace waybill

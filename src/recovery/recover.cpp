@@ -8,6 +8,7 @@
 #include "common/version.h"
 #include "coordinator/coordinator_client.h"
 #include "coordinator/process_probe.h"
+#include "manifest/pending_parts.h"
 #include "manifest/quorum.h"
 #include "manifest/upgrade_rules.h"
 #include "recovery/epoch_writer.h"
@@ -15,12 +16,15 @@
 #include "recovery/node_survey.h"
 #include "recovery/replica_survey.h"
 #include "recovery/retry.h"
+#include "runtime/task_group.h"
 
 namespace waybill {
 namespace {
 
 constexpr int kMaxAttempts = 3;
 constexpr Duration kInspectionTimeout = 5s;
+// For a coordinator that has yet to notice the loss of the log.
+constexpr Duration kInspectionRetryTimeout = 1s;
 constexpr size_t kCoordinatorCount = 3;
 constexpr size_t kMaxDescribedReplicaCount = 6;
 constexpr uint64_t kMaxEpoch = GetEpoch(std::numeric_limits<LogIndex>::max()) - 1;
@@ -119,7 +123,7 @@ class Recovery {
         options_(std::move(options)),
         rpc_(runtime),
         coordinators_(runtime, rpc_, options_.coordinator_addresses),
-        replica_survey_(clock_, rpc_, options_.timeout, options_.allows_data_loss) {}
+        replica_survey_(clock_, rpc_, options_.timeout) {}
 
   Task<StatusOr<RecoverResult>> RunSteps() {
     CO_ASSIGN_OR_RETURN(RecoverResult result, co_await RebuildLog(options_.should_force));
@@ -164,7 +168,8 @@ class Recovery {
     ReportProgress(
         "every shard serves again; reading one copy of each part, which `waybill verify` can do "
         "instead");
-    return VerifyRecoveredParts(clock_, coordinators_, replica_survey_, options_.timeout);
+    return VerifyRecoveredParts(clock_, coordinators_, replica_survey_,
+                                std::exchange(plan_.pending_parts, {}), options_.timeout);
   }
 
   void ReportProgress(const std::string& line) const {
@@ -179,7 +184,7 @@ class Recovery {
                      [this, request] { return coordinators_.Call(kInspectLogMethod, request); });
   }
 
-  // Succeeds if the log needs a recovery, or if an earlier one is waiting for restores.
+  // Succeeds if the log needs a recovery, or if an earlier one has rows left to insert.
   Task<StatusOr<proto::InspectLogResponse>> ConfirmNeed(bool should_force) {
     const TimePoint deadline = clock_.GetTime() + options_.timeout + options_.grace_period;
     // Nodes can register only from the time at which a coordinator serves.
@@ -191,7 +196,7 @@ class Recovery {
       const auto status = co_await coordinators_.Call(kClusterStatusMethod, {});
       const TimePoint now = clock_.GetTime();
       if (status.ok() && IsConfirmed(*status)) {
-        if (HasRestoringReplicas(status->topology())) co_return log;
+        if (HasRestoringReplicas(status->topology()) || log.pending_parts_size() > 0) co_return log;
         if (!grace_end) grace_end = now + options_.grace_period;
         // A node that has not registered yet may still prove that the log has regressed.
         if (ListAbsentNodes(*status).empty() || now >= *grace_end) {
@@ -212,7 +217,7 @@ class Recovery {
 
   Task<StatusOr<ClusterSurvey>> Survey(const proto::InspectLogResponse& log, bool should_fence,
                                        Duration grace_period) {
-    if (options_.seed_addresses.empty() && !log.has_topology()) {
+    if (options_.seed_addresses.empty() && logs_.empty()) {
       co_return absl::InvalidArgumentError(
           "the coordinators know no node; pass the RPC address of one with --seed");
     }
@@ -229,8 +234,7 @@ class Recovery {
         .on_wait = [this](const Status& cause) {
           ReportProgress(fmt::format("waiting: {}", cause));
         }};
-    auto survey =
-        co_await SurveyNodes(runtime_, rpc_, log.topology(), std::move(options), current_ranges_);
+    auto survey = co_await SurveyNodes(runtime_, rpc_, logs_, std::move(options), current_ranges_);
     if (survey.ok()) co_return survey;
     co_return MakeError(survey.status().code(),
                         "{}; no data was changed, and commits remain stopped; start the missing "
@@ -242,6 +246,7 @@ class Recovery {
   // Fences the nodes, sets plan_ and returns the new topology.
   Task<StatusOr<proto::Topology>> PlanEpoch(const proto::InspectLogResponse& log) {
     plan_ = {};
+    co_await InspectCoordinators(log);
     // The first survey leaves the nodes serving reads, in case it ends in a refusal.
     CO_RETURN_IF_ERROR((co_await Survey(log, false, options_.grace_period)).status());
     CO_ASSIGN_OR_RETURN(proto::Topology topology,
@@ -268,21 +273,34 @@ class Recovery {
   }
 
   // The coordinator that answered with log may have restarted, while another still has its state.
-  Task<std::vector<ManifestEntry>> ListLastInserts(const proto::InspectLogResponse& log,
-                                                   ClusterId cluster_id) {
-    std::vector<ManifestEntry> entries;
-    const auto add_entries = [&](const proto::InspectLogResponse& response) {
-      if (response.topology().cluster_id() != cluster_id) return;
-      for (const auto& entry : response.last_inserts()) entries.push_back(FromProto(entry));
-    };
-    add_entries(log);
-    for (const std::string& address : options_.coordinator_addresses) {
-      if (address == log.header().rpc_address()) continue;
-      const auto response = co_await rpc_.Call(kInspectLogMethod, {address},
-                                               proto::InspectLogRequest(), kInspectionTimeout);
-      if (response.ok()) add_entries(*response);
+  Task<> InspectCoordinators(const proto::InspectLogResponse& log) {
+    logs_.clear();
+    AddLog(log);
+    std::set<std::string> addresses(options_.coordinator_addresses.begin(),
+                                    options_.coordinator_addresses.end());
+    for (const proto::Process& process : log.topology().processes()) {
+      if (process.role() == proto::ROLE_COORDINATOR) addresses.insert(process.rpc_address());
     }
-    co_return entries;
+    addresses.erase(log.header().rpc_address());
+    TaskGroup inspections;
+    for (const std::string& address : addresses) inspections.Spawn(InspectCoordinator(address));
+    co_await inspections.WaitForAll();
+  }
+
+  Task<> InspectCoordinator(std::string address) {
+    const auto log = co_await RetryCall(clock_, kInspectionRetryTimeout, [&] {
+      return rpc_.Call(kInspectLogMethod, {address}, proto::InspectLogRequest(),
+                       kInspectionTimeout);
+    });
+    if (log.ok()) AddLog(*log);
+  }
+
+  // A stored address may have passed to another cluster's coordinator.
+  void AddLog(const proto::InspectLogResponse& log) {
+    if (log.has_topology() &&
+        (logs_.empty() || logs_.front().topology().cluster_id() == log.topology().cluster_id())) {
+      logs_.push_back(log);
+    }
   }
 
   Task<StatusOr<proto::Topology>> SurveyReplicas(const proto::InspectLogResponse& log,
@@ -301,10 +319,7 @@ class Recovery {
     const Topology topology(std::move(message));
     head_order_version_ = survey.GetHighestOrderVersion();
     ReportProgress("verifying the parts that only some replicas have");
-    const std::vector<ManifestEntry> last_inserts =
-        co_await ListLastInserts(log, topology.GetClusterId());
-    CO_ASSIGN_OR_RETURN(plan_,
-                        co_await replica_survey_.PlanManifests(topology, survey, last_inserts));
+    CO_ASSIGN_OR_RETURN(plan_, co_await replica_survey_.PlanManifests(topology, logs_));
     co_return topology.GetMessage();
   }
 
@@ -316,9 +331,12 @@ class Recovery {
     head_ = log.head();
     CO_RETURN_IF_ERROR(co_await AppendRecord(writer.MakeFirstRecord(head_order_version_), writer));
     has_started_epoch_ = true;
-    for (const auto& [shard_id, entries] : std::exchange(plan_.manifests, {})) {
-      CO_RETURN_IF_ERROR(co_await WriteEntries(shard_id, entries, writer));
+    if (topology.HasFeature(kPendingPartsFeature)) {
+      CO_RETURN_IF_ERROR(co_await WriteEntries(std::exchange(plan_.pending_parts, {}),
+                                               &EpochWriter::MakePendingRecord, writer));
     }
+    CO_RETURN_IF_ERROR(co_await WriteEntries(std::exchange(plan_.manifests, {}),
+                                             &EpochWriter::MakeEntryRecord, writer));
     const Status status = co_await AppendRecord(writer.MakeLastRecord(), writer);
     if (!absl::IsFailedPrecondition(status)) co_return status;
     // If only the reply was lost, other records have followed the last one.
@@ -326,13 +344,16 @@ class Recovery {
     co_return current_log.needs_recovery() ? status : OkStatus();
   }
 
-  Task<Status> WriteEntries(ShardId shard_id, std::span<const ManifestEntry> entries,
+  Task<Status> WriteEntries(EntriesByShard entries_by_shard,
+                            decltype(&EpochWriter::MakeEntryRecord) make_record,
                             EpochWriter& writer) {
-    while (!entries.empty()) {
-      const size_t count = std::min(entries.size(), EpochWriter::kMaxEntriesPerRecord);
-      CO_RETURN_IF_ERROR(
-          co_await AppendRecord(writer.MakeEntryRecord(shard_id, entries.first(count)), writer));
-      entries = entries.subspan(count);
+    for (const auto& [shard_id, all_entries] : entries_by_shard) {
+      for (std::span<const ManifestEntry> entries = all_entries; !entries.empty();) {
+        const size_t count = std::min(entries.size(), EpochWriter::kMaxEntriesPerRecord);
+        CO_RETURN_IF_ERROR(
+            co_await AppendRecord((writer.*make_record)(shard_id, entries.first(count)), writer));
+        entries = entries.subspan(count);
+      }
     }
     co_return OkStatus();
   }
@@ -360,9 +381,6 @@ class Recovery {
       } else if (!IsConfirmed(*status)) {
         obstacle = status->freeze_reason() + status->coordinator_error();
       } else if (!HasRestoringReplicas(status->topology())) {
-        const int64_t cutoff_us = Topology(status->topology()).GetCutoff();
-        CO_RETURN_IF_ERROR(
-            co_await replica_survey_.CheckReinsertedParts(std::move(plan_), cutoff_us));
         co_return MakeResult(*status);
       } else if (obstacle = DescribeRestores(*status); obstacle != progress) {
         progress = obstacle;
@@ -401,6 +419,7 @@ class Recovery {
   RpcClient rpc_;
   CoordinatorClient coordinators_;
   ReplicaSurvey replica_survey_;
+  std::vector<proto::InspectLogResponse> logs_;  // Of the coordinators that have a state.
   CurrentRanges current_ranges_;
   ManifestPlan plan_;
   proto::LogHead head_;

@@ -4,7 +4,9 @@
 #include <set>
 
 #include "common/log.h"
+#include "recovery/copy_scanner.h"
 #include "recovery/hash_range_set.h"
+#include "recovery/part_reinsertion.h"
 #include "runtime/backoff.h"
 
 namespace waybill {
@@ -17,8 +19,6 @@ constexpr Duration kReadinessPollInterval = 50ms;
 // For the retries that no recovery waits for.
 constexpr Backoff kBackgroundBackoff(kRetryDelay, 10min);
 constexpr double kBackgroundJitter = 0.25;
-// An older coordinator does not pass on which replicas wait.
-constexpr Feature kDeferredRestoreFeature{"restoring failed commits last", 3};
 
 class QuarantineRestore {
  public:
@@ -59,6 +59,13 @@ class QuarantineRestore {
     }
   }
 
+  // Needs no further write for the parts that the quarantine had.
+  Task<Status> ResolveParts(CoordinatorClient& coordinators) {
+    return ResolvePendingParts(context_, *scope_.reporting_shard, coordinators,
+                               std::bind_front(&QuarantineRestore::WriteRows, this),
+                               reinserted_parts_);
+  }
+
   // While it is set, RestoreAllEntries leaves out the entries of failed commits.
   void SetDeferral(bool should_defer) { should_defer_ = should_defer; }
   bool HasDeferredEntries() const { return has_deferred_entries_; }
@@ -71,7 +78,10 @@ class QuarantineRestore {
       co_return absl::UnavailableError("an unlisted part could not be read yet");
     }
     if (!co_await context_.store.WaitForQuarantineMoves(context_.GetTime() + kRetryDelay)) {
-      co_return absl::UnavailableError("parts are still being moved to the quarantine");
+      if (!context_.store.GetDiskSpace().IsFull()) {
+        co_return absl::UnavailableError("parts are still being moved to the quarantine");
+      }
+      CO_RETURN_IF_ERROR(co_await ReinsertUnmovedParts());
     }
     CO_ASSIGN_OR_RETURN(entries_, co_await context_.store.ListQuarantineEntries());
     // The shard id in an entry excludes nothing: the part may have been shared with another shard.
@@ -96,17 +106,44 @@ class QuarantineRestore {
     co_return OkStatus();
   }
 
+  // A full disk has no space for the quarantine's records, so the parts are read where they are.
+  Task<Status> ReinsertUnmovedParts() {
+    const CopyScanner scanner(context_.runtime.file_system, context_.data_directory,
+                              context_.topology->GetClusterId());
+    auto describe_parts = [scanner, stored_ids = context_.store.ListParts(),
+                           epoch = GetEpoch(context_.incarnation)] {
+      const auto is_unmoved = [&](PartId id) {
+        return GetEpoch(id.incarnation) < epoch && !std::ranges::binary_search(stored_ids, id);
+      };
+      return scanner.DescribeParts(is_unmoved, /*quarantine_epoch=*/epoch);
+    };
+    const auto descriptions = co_await RunOnWorker(context_.runtime.workers, Lane::kBackground,
+                                                   std::move(describe_parts));
+    std::vector<PartInfo> parts;
+    for (const auto& [id, part] : descriptions) {
+      if (part && part->hash_range.Overlaps(scope_.hash_range)) parts.push_back(*part);
+    }
+    co_return co_await ReinsertParts(context_, std::move(parts), scope_.hash_range,
+                                     std::bind_front(&QuarantineRestore::WriteRows, this),
+                                     reinserted_parts_);
+  }
+
   void ReportEntryCount() const {
     if (scope_.reporting_shard) scope_.reporting_shard->SetUnrestoredEntryCount(entries_.size());
   }
 
-  Task<WriteResult> WriteRows(ReinsertedRows rows, Status& write_error) {
+  Task<WriteResult> WriteRows(ReinsertedRows rows) {
     WriteResult result = co_await write_rows_(std::move(rows));
-    write_error = result.error;
     inserted_count_ += result.inserted_count;
     if (scope_.reporting_shard) {
       scope_.reporting_shard->AddRestoredRows(result.inserted_count + result.duplicate_count);
     }
+    co_return result;
+  }
+
+  Task<WriteResult> WriteRowsAndKeepError(ReinsertedRows rows, Status& write_error) {
+    WriteResult result = co_await WriteRows(std::move(rows));
+    write_error = result.error;
     co_return result;
   }
 
@@ -120,8 +157,11 @@ class QuarantineRestore {
           {.cluster_id = context_.topology->GetClusterId(),
            .hash_range = scope_.hash_range,
            .get_cutoff = [this] { return context_.topology->GetCutoff(); }},
-          [&](ReinsertedRows rows) { return WriteRows(std::move(rows), write_error); });
+          [&](ReinsertedRows rows) { return WriteRowsAndKeepError(std::move(rows), write_error); });
       const Status status = counts.ok() ? counts->io_error : counts.status();
+      if (status.ok() && counts->description && counts->unreadable_count == 0) {
+        reinserted_parts_[counts->description->info.id] = counts->description->info;
+      }
       const bool is_write_error = !write_error.ok() && status == write_error;
       // kFailedPrecondition: nothing proves that the rows are this cluster's.
       const bool is_foreign = absl::IsFailedPrecondition(status) ||
@@ -145,6 +185,7 @@ class QuarantineRestore {
   std::vector<QuarantineEntry> entries_;
   std::set<std::string> restored_ids_;
   std::set<std::string> failed_ids_;  // Of the entries that could not be read.
+  ReinsertedParts reinserted_parts_;
   bool should_defer_ = false;
   bool has_deferred_entries_ = false;
   uint64_t inserted_count_ = 0;
@@ -186,7 +227,7 @@ Task<Status> RestoreReadableEntries(NodeContext& context, const ShardState& shar
   while (!IsRestoreTurn(context, shard, is_second_turn)) {
     co_await SleepFor(context.runtime.clock, kReadinessPollInterval);
   }
-  restore.SetDeferral(!is_second_turn && context.topology->HasFeature(kDeferredRestoreFeature));
+  restore.SetDeferral(!is_second_turn);
   Status status;
   while (!(status = co_await restore.RestoreAllEntries()).ok()) {
     if (IsFileAccessError(status)) {
@@ -204,7 +245,8 @@ Task<Status> RestoreReadableEntries(NodeContext& context, const ShardState& shar
 
 }  // namespace
 
-Task<> RestoreShardQuarantine(NodeContext& context, ShardState& shard, RowWriter write_rows) {
+Task<> RestoreShardQuarantine(NodeContext& context, ShardState& shard,
+                              CoordinatorClient& coordinators, RowWriter write_rows) {
   QuarantineRestore restore(context,
                             {.hash_range = shard.GetHashRange(), .reporting_shard = &shard},
                             std::move(write_rows));
@@ -215,6 +257,11 @@ Task<> RestoreShardQuarantine(NodeContext& context, ShardState& shard, RowWriter
     context.deferring_replica_ids.insert(shard.GetReplicaId());
     status =
         co_await RestoreReadableEntries(context, shard, restore, /*is_second_turn=*/true, deadline);
+  }
+  for (Status error; !(error = co_await restore.ResolveParts(coordinators)).ok();) {
+    LogWarning("inserting the pending parts will be retried",
+               {{"shard", shard.GetShardId()}, {"error", error}});
+    co_await SleepFor(context.runtime.clock, kRetryDelay);
   }
   LogInfo("restored the quarantine",
           {{"shard", shard.GetShardId()}, {"inserted_rows", restore.GetInsertedCount()}});

@@ -3,15 +3,17 @@
 
 #include <functional>
 
+#include "coordinator/coordinator_client.h"
 #include "repair/quarantine_restore.h"
 #include "replica/shard_state.h"
 
 namespace waybill {
 
-// Inserts the rows within the hash range of shard from every quarantine entry, retrying until that
-// succeeds, and then makes shard report it. An entry that stays unreadable does not delay the
-// report.
-Task<> RestoreShardQuarantine(NodeContext& context, ShardState& shard, RowWriter write_rows);
+// Inserts the rows within the hash range of shard from every quarantine entry and pending part,
+// retrying until that succeeds, and then makes shard report it. An entry that stays unreadable does
+// not delay the report.
+Task<> RestoreShardQuarantine(NodeContext& context, ShardState& shard,
+                              CoordinatorClient& coordinators, RowWriter write_rows);
 
 // The same for a node that a recovery did not wait for, and for the shards that it has no replica
 // of. Once is_ready holds, it inserts the rows of every entry from an earlier epoch. It keeps no

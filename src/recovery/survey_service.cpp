@@ -1,10 +1,10 @@
 #include "recovery/survey_service.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/bytes.h"
 #include "manifest/retention.h"
-#include "recovery/copy_verifier.h"
 #include "storage/damaged_segments.h"
 #include "storage/layout.h"
 
@@ -40,6 +40,18 @@ StatusOr<proto::SurveyReplicaResponse> ListPartFiles(FileSystem& file_system,
     proto::PartFile& file = *response.add_files();
     ToProto(*id, file.mutable_id());
     file.set_byte_count(entry.size);
+  }
+  return response;
+}
+
+// Blocks.
+proto::VerifyCopiesResponse VerifyCopies(const CopyScanner& scanner,
+                                         const proto::VerifyCopiesRequest& request) {
+  std::vector<PartInfo> parts;
+  for (const proto::ManifestEntry& entry : request.parts()) parts.push_back(FromProto(entry).part);
+  proto::VerifyCopiesResponse response;
+  for (const auto& [id, copy] : scanner.FindIntactCopies(parts)) {
+    ToProto(id, copy.is_in_parts_directory ? response.add_file_ids() : response.add_other_ids());
   }
   return response;
 }
@@ -160,18 +172,56 @@ Task<StatusOr<proto::SurveyReplicaResponse>> SurveyService::HandleSurveyReplica(
     proto::SurveyedJournal& surveyed = *response.add_journals();
     ToProto(identity.hash_range, surveyed.mutable_hash_range());
     *surveyed.mutable_manifest() = journal.manifest.MakeSnapshot();
+    for (const PartId id : journal.retired_parts) ToProto(id, surveyed.add_retired_parts());
   }
+  co_await AddUnlistedParts(range, response);
   co_return response;
 }
 
+Task<> SurveyService::AddUnlistedParts(HashRange range, proto::SurveyReplicaResponse& response) {
+  std::set<PartId> journaled_ids;
+  for (const RecoveredJournal& journal : *journals_) {
+    for (const auto& [id, entry] : journal.manifest.GetEntries()) journaled_ids.insert(id);
+    journaled_ids.insert(journal.retired_parts.begin(), journal.retired_parts.end());
+  }
+  // An earlier recovery has accounted for the quarantine entries of earlier epochs.
+  auto describe_parts = [scanner = MakeScanner(), journaled_ids = std::move(journaled_ids),
+                         epoch = GetEpoch(keeper_.GetStored().topology().version())] {
+    return scanner.DescribeParts([&](PartId id) { return !journaled_ids.contains(id); }, epoch);
+  };
+  const auto parts =
+      co_await RunOnWorker(runtime_.workers, Lane::kBackground, std::move(describe_parts));
+  for (const auto& [id, part] : parts) {
+    if (!part) {
+      ToProto(id, response.add_undescribed_parts());
+    } else if (part->hash_range.Overlaps(range)) {
+      ToProto(MakeEntry(*part), response.add_unlisted_parts());
+    }
+  }
+}
+
+// A repeated request joins the running scan, so a slow disk only needs a longer --timeout.
 Task<StatusOr<proto::VerifyCopiesResponse>> SurveyService::HandleVerifyCopies(
     proto::VerifyCopiesRequest request) {
   if (directory_ == nullptr) co_return absl::UnavailableError("the node is starting");
-  co_return co_await RunOnWorker(runtime_.workers, Lane::kBackground,
-                                 [&file_system = runtime_.file_system, path = directory_->GetPath(),
-                                  cluster_id = identity_.cluster_id, request = std::move(request)] {
-                                   return VerifyCopies(file_system, path, cluster_id, request);
-                                 });
+  const auto [running, is_new] = scans_.try_emplace(request.SerializeAsString());
+  if (is_new) running->second = std::make_shared<Scan>();
+  const std::shared_ptr<Scan> scan = running->second;
+  if (is_new) tasks_.Spawn(RunScan(std::move(request), scan));
+  while (!scan->response) co_await scan->finished.Wait();
+  co_return *scan->response;
+}
+
+Task<> SurveyService::RunScan(proto::VerifyCopiesRequest request, std::shared_ptr<Scan> scan) {
+  scan->response = co_await RunOnWorker(
+      runtime_.workers, Lane::kBackground,
+      [scanner = MakeScanner(), request] { return VerifyCopies(scanner, request); });
+  scans_.erase(request.SerializeAsString());
+  scan->finished.NotifyAll();
+}
+
+CopyScanner SurveyService::MakeScanner() const {
+  return {runtime_.file_system, directory_->GetPath(), identity_.cluster_id};
 }
 
 }  // namespace waybill

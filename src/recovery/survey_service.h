@@ -1,9 +1,12 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
+#include "recovery/copy_scanner.h"
 #include "recovery/topology_keeper.h"
 #include "rpc/rpc_server.h"
 #include "storage/data_directory.h"
@@ -32,12 +35,21 @@ class SurveyService {
   void MarkRegistered() { journals_ = nullptr; }
 
  private:
+  struct Scan {
+    std::optional<proto::VerifyCopiesResponse> response;
+    Signal finished;
+  };
+
   Status CheckSurvey(bool should_fence) const;
   Task<StatusOr<proto::SurveyNodeResponse>> HandleSurveyNode(proto::SurveyNodeRequest request);
   Task<StatusOr<proto::SurveyReplicaResponse>> HandleSurveyReplica(
       proto::SurveyReplicaRequest request);
   Task<StatusOr<proto::VerifyCopiesResponse>> HandleVerifyCopies(
       proto::VerifyCopiesRequest request);
+  // The node must not have registered.
+  Task<> AddUnlistedParts(HashRange range, proto::SurveyReplicaResponse& response);
+  Task<> RunScan(proto::VerifyCopiesRequest request, std::shared_ptr<Scan> scan);
+  CopyScanner MakeScanner() const;
 
   Runtime& runtime_;
   const TopologyKeeper& keeper_;
@@ -47,6 +59,8 @@ class SurveyService {
   const DataDirectory* directory_ = nullptr;
   const std::vector<RecoveredJournal>* journals_ = nullptr;  // Null once the node has registered.
   NodeIdentity identity_;                                    // As the directory had it at start-up.
+  std::map<std::string, std::shared_ptr<Scan>> scans_;  // The running ones, by encoded request.
+  TaskScope tasks_;
 };
 
 }  // namespace waybill

@@ -135,8 +135,7 @@ Task<> TopologyKeeper::WaitUntilStored() {
 Task<bool> TopologyKeeper::StorePosition(proto::LogPosition position, TimePoint deadline) {
   proto::Topology& topology = *latest_.mutable_topology();
   if (position.index() > std::max(topology.version(), topology.position().index())) {
-    if (kLogConfirmationFeature.IsEnabledIn(topology.cluster_version()) &&
-        position.history_id() != 0) {
+    if (position.history_id() != 0) {
       *topology.mutable_position() = std::move(position);
     } else {
       topology.set_version(position.index());

@@ -11,19 +11,24 @@ namespace {
 // An unreadable part is quarantined only after this many attempts.
 constexpr int kMaxAssignmentAttempts = 3;
 
-// Whether a manifest lists the part, and the node has no copy of it, not even a damaged one.
+// Whether a manifest needs the part, and the node has no other copy of it, not even a damaged one.
 bool IsListedWithoutCopy(const NodeContext& context, PartId id) {
   return !context.store.HasPart(id) &&
          std::ranges::any_of(context.shard_states, [&](const ShardState* state) {
            const LivePart* part = state->GetIndex().FindPart(id);
-           return part != nullptr && !context.store.FindDamagedCopy(part->entry.part);
+           return (part != nullptr && !context.store.FindDamagedCopy(part->entry.part)) ||
+                  state->GetManifest().GetPendingParts().contains(id);
          });
 }
 
 }  // namespace
 
-RecoveredParts::RecoveredParts(NodeContext& context, const std::vector<RecoveredJournal>& journals)
-    : context_(context), unassigned_parts_(context.store.ListParts()) {
+RecoveredParts::RecoveredParts(NodeContext& context, const std::vector<RecoveredJournal>& journals,
+                               std::set<PartId> earlier_parts)
+    : context_(context),
+      missing_earlier_parts_(std::move(earlier_parts)),
+      unassigned_parts_(context.store.ListParts()) {
+  for (const PartId id : unassigned_parts_) missing_earlier_parts_.erase(id);
   for (const RecoveredJournal& journal : journals) {
     retired_parts_.insert(journal.retired_parts.begin(), journal.retired_parts.end());
   }
@@ -32,8 +37,9 @@ RecoveredParts::RecoveredParts(NodeContext& context, const std::vector<Recovered
 
 Task<> RecoveredParts::AssignParts() {
   ++attempt_count_;
-  context_.store.QuarantineAmbiguousRecords(
-      [this](PartId id) { return IsListedWithoutCopy(context_, id); });
+  context_.store.QuarantineAmbiguousRecords([this](PartId id) {
+    return missing_earlier_parts_.contains(id) || IsListedWithoutCopy(context_, id);
+  });
   for (const PartId id : std::exchange(unassigned_parts_, {})) {
     if (IsKnownPart(context_, id)) continue;
     const Status status = co_await AssignPart(id);

@@ -10,8 +10,10 @@ namespace waybill {
 // Accounts for the parts that a node finds at start-up and that no local manifest lists.
 class RecoveredParts {
  public:
-  // journals are those of the current history.
-  RecoveredParts(NodeContext& context, const std::vector<RecoveredJournal>& journals);
+  // journals are those of the current history. earlier_parts are the entries of the others, which
+  // a recovery may have omitted.
+  RecoveredParts(NodeContext& context, const std::vector<RecoveredJournal>& journals,
+                 std::set<PartId> earlier_parts);
 
   // Gives each such part to the replicas that it may belong to, or quarantines it. Keeps the parts
   // that cannot be read now for the next call.
@@ -25,6 +27,7 @@ class RecoveredParts {
 
   NodeContext& context_;
   std::set<PartId> retired_parts_;
+  std::set<PartId> missing_earlier_parts_;
   std::vector<PartId> unassigned_parts_;
   int attempt_count_ = 0;
 };

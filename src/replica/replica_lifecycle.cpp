@@ -39,12 +39,14 @@ void ReplicaLifecycle::Start(std::vector<RecoveredJournal> journals) {
 }
 
 Task<> ReplicaLifecycle::RunStartUp(std::vector<RecoveredJournal> journals) {
-  const size_t discarded_journal_count = std::erase_if(journals, [this](const auto& journal) {
+  std::set<PartId> earlier_parts;
+  std::erase_if(journals, [&](const auto& journal) {
     if (IsInCurrentHistory(journal, context_.incarnation)) return false;
+    for (const auto& [id, entry] : journal.manifest.GetEntries()) earlier_parts.insert(id);
     AddJournalReplica(journal.identity, std::nullopt);
     return true;
   });
-  RecoveredParts recovered_parts(context_, journals);
+  RecoveredParts recovered_parts(context_, journals, std::move(earlier_parts));
   for (RecoveredJournal& journal : std::exchange(journals, {})) {
     const JournalIdentity identity = journal.identity;
     AddJournalReplica(identity, std::move(journal));
@@ -55,11 +57,6 @@ Task<> ReplicaLifecycle::RunStartUp(std::vector<RecoveredJournal> journals) {
   co_await WaitUntilCurrent();
   co_await recovered_parts.AssignParts();
   context_.store.StartMaintenance();
-  // A new journal would list a file as retired whose bytes are still on their way to quarantine.
-  while (discarded_journal_count > 0 && !co_await context_.store.WaitForQuarantineMoves(
-                                            context_.GetTime() + kAssignmentRetryDelay)) {
-    LogInfo("waiting for the unlisted parts to reach the quarantine");
-  }
   co_await RemoveUnreadJournals();
   is_serving_ = true;
   for (const auto& replica : assigned_) tasks_.Spawn(StartWhenCurrent(replica));

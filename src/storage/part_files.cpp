@@ -362,6 +362,7 @@ Task<> PartFiles::RunQuarantineRequest(QuarantineRequest request) {
   if (is_unnamed_file && !pending_unnamed_paths_.insert(path).second) co_return;
   const uint64_t request_number = ++last_request_number_;
   pending_request_numbers_.insert(request_number);
+  pending_request_ids_.insert(request.part_id);
   // Only moving a file conflicts with the other operations on the id.
   std::vector<PartId> ids;
   if (!request.bytes && request.part_id != PartId{}) ids.push_back(request.part_id);
@@ -385,6 +386,7 @@ Task<> PartFiles::RunQuarantineRequest(QuarantineRequest request) {
     co_await SleepFor(runtime_.clock, kStorageRetryDelay);
   }
   pending_request_numbers_.erase(request_number);
+  pending_request_ids_.erase(pending_request_ids_.find(request.part_id));
   pending_unnamed_paths_.erase(path);
   request_completed_.NotifyAll();
 }

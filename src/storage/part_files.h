@@ -80,6 +80,7 @@ class PartFiles {
   // Returns whether the requests that were scheduled before the call are complete by deadline.
   Task<bool> WaitForQuarantineMoves(TimePoint deadline);
   size_t GetPendingQuarantineMoveCount() const { return pending_request_numbers_.size(); }
+  bool HasPendingQuarantineMove(PartId id) const { return pending_request_ids_.contains(id); }
 
   // Until this call, scheduled quarantine requests only wait.
   void StartMaintenance();
@@ -137,6 +138,7 @@ class PartFiles {
   absl::btree_map<ShardId, uint64_t> entry_counts_;
   uint64_t last_request_number_ = 0;
   absl::btree_set<uint64_t> pending_request_numbers_;
+  absl::btree_multiset<PartId> pending_request_ids_;
   absl::btree_set<std::string> pending_unnamed_paths_;  // Of the requests with the part id zero.
   Signal request_completed_;
   TaskScope tasks_;

@@ -243,7 +243,9 @@ std::vector<PartId> PartStore::ListResidualParts() const {
   std::vector<PartId> ids;
   std::ranges::set_union(segments_->ListDeletedParts(), files_->ListScheduledRemovals(),
                          std::back_inserter(ids));
-  std::erase_if(ids, [this](PartId id) { return HasPart(id); });
+  // A restart deletes these parts, so none may be on its way to the quarantine.
+  std::erase_if(ids,
+                [this](PartId id) { return HasPart(id) || files_->HasPendingQuarantineMove(id); });
   return ids;
 }
 

@@ -303,8 +303,7 @@ def test_recover_does_without_a_node_whose_disk_is_full(cluster, should_restart_
         cluster.run_command("local", "stop", *NODE_NAMES)
         fill_disk(cluster, "node-2")  # The node may have freed some space.
         cluster.start_processes(*NODE_NAMES)
-    progress = cluster.run_command("recover").stderr
-    assert not should_restart_nodes or "shard 1 on node-2" not in progress
+    cluster.run_command("recover")
     assert_stored_once(cluster.get_api().export_events(), events)
     free_disk(cluster, "node-2")
     cluster.wait_until_healthy()
@@ -374,17 +373,12 @@ def test_recover_waits_for_a_full_node_that_has_the_only_copy(cluster, tmp_path)
     run_tool("cp", "--archive", f"{old_directory}/.", cluster.get_data_directory("node-0"))
     erase_etcd(cluster)
     cluster.start_processes(*NODE_NAMES)
-    assert_recover_waits_for_node_2(cluster, 1 + len(events))
+    assert_recover_uses_node_2(cluster, 1 + len(events))
 
 
-def assert_recover_waits_for_node_2(cluster, expected_event_count):
-    # The node may free enough space for its restore by itself.
-    result = cluster.run_command("recover", "--timeout=8", expected_exit_code=None)
-    if result.returncode == 0:
-        assert f"Recovered {expected_event_count} events" in result.stdout
-
+def assert_recover_uses_node_2(cluster, expected_event_count):
+    assert f"Recovered {expected_event_count} events" in cluster.run_command("recover").stdout
     free_disk(cluster, "node-2")
-    cluster.run_command("recover", expected_exit_code=None)  # The restore may have ended already.
     cluster.wait_until_healthy()
     assert cluster.get_api().count_events() == expected_event_count
 
@@ -421,7 +415,7 @@ def test_recover_completes_beside_a_full_holder_and_a_lagging_replica(tmp_path):
         fill_disk(cluster, "node-2")
         erase_etcd(cluster)
         cluster.start_processes(*NODE_NAMES)
-        assert "shard 1 on node-2" not in cluster.run_command("recover").stderr
+        cluster.run_command("recover")
         assert_stored_once(cluster.get_api().export_events(), events)
         free_disk(cluster, "node-2")
         assert_recovers(cluster, events)
@@ -442,4 +436,4 @@ def test_recover_waits_for_the_only_copy_of_an_unjournaled_part_on_a_full_node(t
         cluster.kill_processes(*coordinator_names)
         erase_etcd(cluster)
         cluster.start_processes(*coordinator_names, *NODE_NAMES)
-        assert_recover_waits_for_node_2(cluster, len(events))
+        assert_recover_uses_node_2(cluster, len(events))

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "manifest/pending_parts.h"
 #include "simulation/cluster/phases.h"
 #include "storage/layout.h"
 #include "unit/gateway/raw_http_client.h"
@@ -84,6 +85,29 @@ void RestartServer(SimulationRun& run, Server& server) {
   run.cluster.StartServer(server);
 }
 
+// Between the removal of part and its salvage, no export may succeed without its events.
+Task<Status> ExportBeforeSalvage(SimulationRun& run, const ShardModel& shard,
+                                 const CommittedPart& part, Server& gateway) {
+  const auto status = co_await SimulatedCluster::CallNode<StatusOr<proto::ClusterStatusResponse>>(
+      gateway, [](NodeProgram& program) { return program.GetClusterStatus(); });
+  if (!status || !status->ok()) co_return absl::UnavailableError("the status request failed");
+  if (!kPendingPartsFeature.IsEnabledIn((*status)->topology().cluster_version())) {
+    co_return OkStatus();
+  }
+  proto::ReadOptions options;
+  options.set_consistency(proto::CONSISTENCY_STRONG);
+  if (!co_await run.workload.ExportEvents(&gateway, options)) {
+    run.world.IncrementCounter("recovery.pending_part_refusal");
+    co_return OkStatus();
+  }
+  for (const ModelEvent* event : part.events) {
+    if (event->visible_entry_count == 1 || !shard.IsEventVisible(*event)) continue;
+    run.verdict.ReportSafetyViolation("pending part", "an export before the salvage lacks {}",
+                                      event->Describe());
+  }
+  co_return OkStatus();
+}
+
 }  // namespace
 
 void CheckAcceptedLoss(SimulationRun& run, const ShardModel& shard, const CommittedPart& part) {
@@ -101,6 +125,9 @@ void CheckAcceptedLoss(SimulationRun& run, const ShardModel& shard, const Commit
     for (Server& server : run.cluster.GetServers()) {
       if (run.random.DrawBool(0.4)) RestartServer(run, server);
     }
+    run.WaitUntilReady();
+    run.RequireSuccess("pending part",
+                       [&] { return ExportBeforeSalvage(run, shard, part, gateway); });
   }
   client.AcceptLoss(id);
   if (run.HasFailed()) return;

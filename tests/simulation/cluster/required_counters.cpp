@@ -149,6 +149,7 @@ std::vector<std::string> ListUnreachedCounters(const CounterMap& counters, uint6
                                     "recovery.log_rebuild_interrupted",
                                     "recovery.loss_accepted",
                                     "recovery.loss_salvaged",
+                                    "recovery.pending_part_refusal",
                                     "recovery.lost_node_replaced",
                                     "recovery.merge_conflict",
                                     "recovery.part_found_again",

@@ -8,6 +8,7 @@ namespace waybill {
 namespace {
 
 using testing::HasSubstr;
+using testing::Not;
 
 class RecoverTest : public RecoveryFixture {
  protected:
@@ -301,7 +302,34 @@ TEST_P(RecoverTest, FailsIfTheOnlyCopiesAreRemovedAfterTheSurvey) {
     StartServer(*replicas[2]);
     RunFor(10s);
   }
+  // An erased part that never committed has no other copy, and looks like an acknowledged one.
+  if (const Status refusal = CountEvents(*replicas[0], proto::CONSISTENCY_STRONG).status();
+      !refusal.ok()) {
+    ASSERT_THAT(GetMessage(refusal), HasSubstr("have yet to be inserted again"));
+    for (const std::set<PartId>& ids : ListKeptParts()) {
+      for (const PartId id : ids)
+        EXPECT_THAT(GetMessage(refusal), Not(HasSubstr(FormatPartId(id))));
+    }
+    options = MakeRecoverOptions();
+    options.allows_data_loss = true;
+    ASSERT_EQ(world_.RunTask(StartRecovery(options)).status(), OkStatus());
+  }
   ExpectAllEvents();
+}
+
+// After a power loss, no journal lists the last inserts, so no manifest of the new epoch does.
+TEST_P(RecoverTest, LossOfEveryCopyAfterAnInterruptionIsReported) {
+  InterruptAfterUpload(*cluster_.GetNodes().front());
+  for (Server* node : cluster_.GetNodes()) {
+    StopServer(*node);
+    node->process.GetDisk().EraseDirectory(GetDataPath(kSegmentsDirectoryName));
+    StartServer(*node);
+  }
+  RunFor(world_.GetRandom().DrawDuration({0s, 10s}));
+  const Status status = Recover().status();
+  if (status.ok() || absl::IsAlreadyExists(status)) return ExpectAllEvents();
+  EXPECT_THAT(GetMessage(status), HasSubstr("no running replica has an intact copy"));
+  EXPECT_FALSE(CountEvents(DrawRunningNode(), proto::CONSISTENCY_STRONG).ok());
 }
 
 TEST_P(RecoverTest, ReplicaLostDuringTheRestoreNeedsForce) {

@@ -91,7 +91,12 @@ TEST_F(ClusterSurveyTest, CountsOnlyIntactReplicasOfTheSameCluster) {
   EXPECT_EQ(survey_.MakeRecoveredTopology(5).shards(0).restoring_replica_ids_size(), 2);
 }
 
-TEST_F(ClusterSurveyTest, EmptiedReplicaNeedsCurrentPeersAndAnAnswerOfEveryNode) {
+TEST_F(ClusterSurveyTest, EmptiedReplicaNeedsCurrentPeersAndCurrentCoordinators) {
+  proto::Process& coordinator = *topology_.add_processes();
+  coordinator.set_id(5);
+  coordinator.set_name("control");
+  coordinator.set_role(proto::ROLE_COORDINATOR);
+  coordinator.set_rpc_address("control:1");
   AddNode(1, {});
   AddNode(2);
   AddNode(3);
@@ -100,10 +105,22 @@ TEST_F(ClusterSurveyTest, EmptiedReplicaNeedsCurrentPeersAndAnAnswerOfEveryNode)
   EXPECT_THAT(GetMessage(survey_.CheckAbsentReplicas(current_ranges)),
               HasSubstr("node-1 was emptied, and node-3 cannot show being current"));
   current_ranges["node-3"].InsertRange(kAllHashes);
+  proto::InspectLogResponse log;
+  log.mutable_header()->set_rpc_address(coordinator.rpc_address());
+  *log.mutable_topology() = topology_;
+  const LogIndex head_index = topology_.version() + 10;
+  log.set_state_index(head_index);
+  ASSERT_EQ(survey_.AddLog(log, head_index), OkStatus());
   EXPECT_THAT(GetMessage(survey_.CheckAbsentReplicas(current_ranges)),
-              HasSubstr("node-4, which may have become a replica, did not answer"));
-  AddNode(4, {});
+              HasSubstr("control cannot show that no other replica was added"));
+  log.set_state_index(head_index + 1);
+  ASSERT_EQ(survey_.AddLog(log, head_index), OkStatus());
   EXPECT_EQ(survey_.CheckAbsentReplicas(current_ranges), OkStatus());
+
+  AddFourthReplica(proto::REPLICA_STATE_ACTIVE);
+  *log.mutable_topology() = topology_;
+  ASSERT_EQ(survey_.AddLog(log, head_index), OkStatus());
+  EXPECT_THAT(GetRefusal(), HasSubstr("node-4 did not answer"));
 }
 
 TEST_F(ClusterSurveyTest, FourReplicasNeedThreeIntactOnes) {

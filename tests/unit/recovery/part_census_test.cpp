@@ -7,6 +7,7 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::Pair;
 
 constexpr HashRange kLowerHalf{0, UINT64_MAX / 2};
 constexpr HashRange kUpperHalf{kLowerHalf.last + 1, UINT64_MAX};
@@ -89,6 +90,48 @@ TEST_F(PartCensusTest, PartsOfAnOlderJournalMayBeMissing) {
   EXPECT_THAT(ListSerials(AccountForParts({3}).lost_parts), ElementsAre(1, 2));
   AddReplica(3, {merged_}, {}, kUpperHalf);
   EXPECT_THAT(AccountForParts({3}).lost_parts, IsEmpty());
+}
+
+TEST_F(PartCensusTest, UnlistedPartCountsOnlyIfItMayHaveHadTwoHolders) {
+  AddReplica(1, {});
+  AddReplica(1, {});
+  ToProto(second_, replicas_[0].add_unlisted_parts());
+  EXPECT_THAT(AccountForParts({2}).needed_parts, IsEmpty());
+  EXPECT_THAT(AccountForParts({}).damaged_unlisted_parts, IsEmpty());
+  const PartCensus census({}, kNoCutoff, replicas_, /*absent_count=*/1);
+  EXPECT_THAT(census.AccountForParts().damaged_unlisted_parts, ElementsAre(Pair(PartId{1, 2}, 0)));
+
+  ToProto(second_.part.id, replicas_[1].add_undescribed_parts());
+  EXPECT_THAT(ListSerials(AccountForParts({2}).needed_parts), ElementsAre(2));
+  EXPECT_THAT(AccountForParts({}).damaged_unlisted_parts, ElementsAre(Pair(PartId{1, 2}, 0)));
+  EXPECT_THAT(AccountForParts({}, /*cutoff_us=*/21).damaged_unlisted_parts, IsEmpty());
+
+  AddReplica(3, {merged_});
+  ToProto(second_.part.id, replicas_[2].mutable_journals(0)->add_retired_parts());
+  EXPECT_THAT(AccountForParts({3}).damaged_unlisted_parts, IsEmpty());
+}
+
+TEST_F(PartCensusTest, PendingPartNeedsACopyUnlessItsLossIsAccepted) {
+  AddReplica(3, {});
+  proto::ManifestSnapshot& manifest = *replicas_[0].mutable_journals(0)->mutable_manifest();
+  ToProto(first_, manifest.add_pending_parts());
+  EXPECT_THAT(ListSerials(AccountForParts({1}).needed_parts), ElementsAre(1));
+  EXPECT_THAT(ListSerials(AccountForParts({}).lost_parts), ElementsAre(1));
+  ToProto(first_, manifest.add_losses());
+  EXPECT_THAT(AccountForParts({}).lost_parts, IsEmpty());
+}
+
+TEST_F(PartCensusTest, PendingPartOfTheLogCountsUnlessAJournalIsNewer) {
+  AddReplica(3, {});
+  proto::InspectLogResponse log;
+  ToProto(first_, log.add_pending_parts());
+  PartCensus census({}, kNoCutoff, replicas_);
+  log.set_state_index(2);
+  census.AddPendingParts(log);
+  EXPECT_THAT(census.AccountForParts().lost_parts, IsEmpty());
+  log.set_state_index(3);
+  census.AddPendingParts(log);
+  EXPECT_THAT(ListSerials(census.AccountForParts().lost_parts), ElementsAre(1));
 }
 
 }  // namespace

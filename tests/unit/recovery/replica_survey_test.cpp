@@ -48,8 +48,7 @@ TEST(ReplicaSurveyTest, SurveysTheShardsConcurrently) {
   RpcClient rpc(runtime);
   ReplicaSurvey survey(runtime.clock, rpc, 10s);
   const Topology topology(message);
-  const ClusterSurvey cluster_survey;
-  EXPECT_EQ(world.RunTask(survey.PlanManifests(topology, cluster_survey, {})).status(), OkStatus());
+  EXPECT_EQ(world.RunTask(survey.PlanManifests(topology, {})).status(), OkStatus());
   EXPECT_EQ(node.max_request_count, kShardCount);
 }
 

@@ -1,0 +1,32 @@
+// Inserts the rows of given parts again, from any intact copy on this node.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "coordinator/coordinator_client.h"
+#include "repair/quarantine_restore.h"
+#include "replica/shard_state.h"
+
+namespace waybill {
+
+// The parts of which a node has inserted every row that one shard needs.
+using ReinsertedParts = std::map<PartId, PartInfo>;
+
+// Inserts the rows within hash_range of each of parts that has an intact copy here, and adds it to
+// reinserted. Skips those that reinserted has already.
+Task<Status> ReinsertParts(NodeContext& context, std::vector<PartInfo> parts, HashRange hash_range,
+                           RowWriter write_rows, ReinsertedParts& reinserted);
+
+// Reinserts the pending parts of shard that have an intact copy here, and has the coordinator
+// remove them and the expired ones from the manifest.
+Task<Status> ResolvePendingParts(NodeContext& context, const ShardState& shard,
+                                 CoordinatorClient& coordinators, RowWriter write_rows,
+                                 ReinsertedParts& reinserted);
+
+// Repeats that whenever shard serves with pending parts, since a copy may return at any time.
+Task<> WatchPendingParts(NodeContext& context, const ShardState& shard,
+                         CoordinatorClient& coordinators, RowWriter write_rows);
+
+}  // namespace waybill
