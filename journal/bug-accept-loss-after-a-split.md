@@ -6,3 +6,5 @@
 - **Cause:** By reading, `CountRetainedCopies` counts the parts that the retired shard keeps for the other half.
 - **Open:** No fix was tried, for lack of time.
 - **Test:** `test_accept_loss_succeeds_for_one_half_of_a_split_after_a_restart`, expected to fail.
+
+[Pending parts](pending-parts.md) has since changed the open case.

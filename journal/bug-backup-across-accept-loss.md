@@ -7,3 +7,5 @@
 - **Open:** No fix was tried, for lack of time. The log does not record the end of a salvage. Refusing `accept-loss` beside
   a backup would not cover one that starts during the salvage.
 - **Test:** `test_backup_across_accept_loss_has_the_salvaged_events`, expected to fail.
+
+[Pending parts](pending-parts.md) has since changed the open case.

@@ -19,3 +19,5 @@
 - **Open:** A fourth model tester lost etcd too. `recover --allow-data-loss` reports the loss and omits the part from
   the new manifest, so its ambiguous record is discarded: `test_recover_quarantines_a_record_without_a_header`.
   Not tried, for lack of time: also keeping the record if a journal of an earlier epoch lists the part.
+
+[Pending parts](pending-parts.md) has since changed the open case.

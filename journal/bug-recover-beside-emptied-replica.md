@@ -23,3 +23,5 @@ answering replica was cut off, the answers equal those of a cluster that never h
 
 **Tests.** `test_recover_notices_an_emptied_holder_beside_an_old_copy`,
 `EmptiedReplicaNeedsCurrentPeersAndAnAnswerOfEveryNode`, `test_recover_fails_for_a_damaged_part_that_no_restore_reads`.
+
+[Pending parts](pending-parts.md) has since changed the open case.

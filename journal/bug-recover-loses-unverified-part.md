@@ -41,3 +41,5 @@ Two other designs were rejected by reasoning:
 
 **Tests.** `test_recover_release_1.py`, `test_repeated_recover_reports_damage_after_the_first_survey`; for the open case,
 `test_repeated_recover_reports_damage_of_a_part_outside_the_manifest`.
+
+[Pending parts](pending-parts.md) has since changed the open case.

@@ -18,3 +18,5 @@
 
 An independent model tester also damaged the other holder's copy. `recover` then said that no running replica had an intact
 one, and advised `--allow-data-loss`. Freeing space recovered every event. This case is open, and has no test.
+
+[Pending parts](pending-parts.md) has since changed the open case.

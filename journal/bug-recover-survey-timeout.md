@@ -7,3 +7,5 @@ machine. An independent model tester attributed it to the product.
 - **Cause.** One call verifies up to 512 parts or 64 MiB and has a fixed timeout of 30 s. A retry has the same size.
 - **Fix.** None tried. A retry could halve the request.
 - **Test.** None that shows it reliably.
+
+[Pending parts](pending-parts.md) has since changed the open case.

@@ -119,16 +119,17 @@ void CheckAcceptedLoss(SimulationRun& run, const ShardModel& shard, const Commit
   LossClient client(run, gateway, shard.id);
   // The manifest checker reports the removal of any part but the withheld one.
   client.SendRequest(run.random.DrawElement(shard.live_parts).first, client.DrawJobId());
+  // A request for a part that is not live any more would salvage it.
+  if (shard.live_parts.contains(id)) client.SendRequest(id, client.DrawJobId());
   if (run.random.DrawBool(0.5)) {
-    client.SendRequest(id, client.DrawJobId());
     run.RunFor(run.random.DrawDuration({0ms, 20ms}));
     for (Server& server : run.cluster.GetServers()) {
       if (run.random.DrawBool(0.4)) RestartServer(run, server);
     }
     run.WaitUntilReady();
-    run.RequireSuccess("pending part",
-                       [&] { return ExportBeforeSalvage(run, shard, part, gateway); });
   }
+  run.RequireSuccess("pending part",
+                     [&] { return ExportBeforeSalvage(run, shard, part, gateway); });
   client.AcceptLoss(id);
   if (run.HasFailed()) return;
   if (shard.live_parts.contains(id)) {
