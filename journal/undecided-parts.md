@@ -53,6 +53,11 @@ coordinator has listed its shards. Reads by agreement of running replicas contin
 know every acknowledged write. The older proof stays, since cluster version 3 has no other. In version 4 it
 also lets a node with a full disk answer without a write.
 
+## Write counts
+
+A reinserted part has no receipts, so a repeated write would find its own rows as certain duplicates. A
+replica's receipt history therefore begins anew while its shard is unconfirmed, and those counts are uncertain.
+
 ## Evidence
 
 `UndecidedPartsTest` cuts the power under load, asks each node for its positions, and restores the log to

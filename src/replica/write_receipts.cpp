@@ -55,6 +55,8 @@ WriteReceipts::Lookup WriteReceipts::FindReceipt(uint64_t write_id) {
 Task<> WriteReceipts::WatchManifest() {
   while (true) {
     FollowManifest();
+    // An undecided part is inserted again without its receipts.
+    if (state_.IsUnconfirmed()) history_start_time_ = clock_.GetTime();
     co_await state_.GetChangeSignal().Wait();
   }
 }

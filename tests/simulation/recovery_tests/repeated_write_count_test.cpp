@@ -145,6 +145,25 @@ TEST_P(RepeatedWriteCountTest, RepetitionFindsItsReceiptOrAShorterHistory) {
   }
 }
 
+TEST_P(RepeatedWriteCountTest, ReinsertedPartOfAnAttemptEndsTheHistory) {
+  ASSERT_EQ(WriteRow(0, 2).inserted_count(), 1);
+  RunFor(10s);
+  Server& writer = FindWriter();
+  for (Server* coordinator : cluster_.GetCoordinators()) StopServer(*coordinator);
+  const Duration write_time = world_.GetElapsedTime();
+  proto::WriteRequest request;
+  ToProto(HashRange(), request.mutable_hash_range());
+  request.set_write_id(1);
+  AppendRow({.shipment_id = "W1", .time_us = kSimulatedEpochUs}, *request.mutable_rows());
+  ASSERT_FALSE(CallNode(kWriteMethod, writer, request).ok());
+  StopServer(writer);
+  for (Server* coordinator : cluster_.GetCoordinators()) StartServer(*coordinator);
+  RunFor(2s);
+  const proto::WriteResponse response = WriteRow(1, 1);
+  EXPECT_EQ(response.duplicate_count(), 1);
+  EXPECT_LT(response.receipt_history_us() * 1us, world_.GetElapsedTime() - write_time);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RepeatedWriteCountTest, testing::Range<uint64_t>(1, 5));
 
 }  // namespace
