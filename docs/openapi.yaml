@@ -361,6 +361,7 @@ paths:
                 dry_run: {type: boolean, default: false, description: "Returns the plan, and changes nothing."}
                 request_id: {type: string, description: A request that repeats it returns the same operation.}
                 allow_data_loss: {type: boolean, default: false, description: "For forget_node: also if the node may hold the only copies of events."}
+                allow_other_tzdata: {type: boolean, default: false, description: "For restore: also if the cluster has converted the backup's local times with other rules."}
       responses:
         "200": {$ref: "#/components/responses/Operation"}
         default: {$ref: "#/components/responses/Error"}
@@ -941,6 +942,8 @@ components:
               readable: {type: integer, format: int64, description: For an inspection.}
               inserted: {type: integer, format: int64, description: For a restore.}
               duplicates: {type: integer, format: int64, description: For a restore.}
+              uncertain_duplicates: {$ref: "#/components/schemas/UncertainDuplicates"}
+              run: {type: string, description: "For a restore. If it changes, the job has started again, and any duplicate may be from its earlier run."}
               expired: {type: integer, format: int64, description: The rows below the retention cutoff.}
               token: {$ref: "#/components/schemas/Token"}
               footer:
@@ -1261,7 +1264,9 @@ components:
         lookup_error: {$ref: "#/components/schemas/OptionalString"}
         inserted: {type: integer, format: int64, description: For a restore.}
         duplicates: {type: integer, format: int64, description: For a restore.}
+        uncertain_duplicates: {$ref: "#/components/schemas/UncertainDuplicates"}
         expired: {type: integer, format: int64, description: For a restore.}
+        has_uncounted_events: {type: boolean, description: "Present if a restore has ended early, and may have inserted more than it has counted."}
     Upgrade:
       type: object
       required: [cluster_version, target_version, can_finalize, outdated_processes]

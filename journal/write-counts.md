@@ -40,6 +40,13 @@ A receipt is not divided at a split. The gateway's own repetition still finds th
 The seeded test found a history that began after a write and still exceeded the write's age, by 14 ms in 15 s: the replica's clock
 was fast. The gateway now adds 2.5% to the age.
 
+## Restores
+
+A resumed task reads other batches than the lost one, so receipts cannot serve it. The coordinator marks a range's first attempt, and
+a later one calls its duplicates uncertain, apart from rows that the shard provably lacked before the restore. A cancellation
+first tells the tasks to stop, and collects their counts. A range without that answer makes `inserted` a declared lower bound.
+`quarantine restore` notices a restarted job by its `run`.
+
 ## Cost
 
 Receipts are kept for 90 to 180 s instead of 15, in two hash tables of at most 400,000 entries each. A key costs one checksum of the body.

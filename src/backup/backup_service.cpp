@@ -10,6 +10,11 @@ namespace {
 constexpr Duration kReplyDelay = 500ms;
 constexpr size_t kMaxJobCount = 16;
 
+void MarkStopped(proto::BackupTaskResponse& response) {
+  response.set_is_finished(true);
+  response.set_error("the task was stopped");
+}
+
 }  // namespace
 
 BackupService::BackupService(Runtime& runtime, ReplicaSet& replicas, TopologyWatcher& topology,
@@ -47,6 +52,7 @@ Task<StatusOr<proto::BackupTaskResponse>> BackupService::HandleTask(
     proto::BackupTaskRequest request) {
   if (node_ == nullptr) co_return absl::UnavailableError("the node is starting");
   const JobKey key{request.request_id(), request.kind(), FromProto(request.range().hash_range())};
+  const bool should_stop = request.should_stop();
   if (key.kind == proto::BACKUP_TASK_KIND_ABORT_BACKUP ||
       key.kind == proto::BACKUP_TASK_KIND_ABORT_RESTORE) {
     StopJobs([&](const Job& job) {
@@ -54,6 +60,11 @@ Task<StatusOr<proto::BackupTaskResponse>> BackupService::HandleTask(
     });
   }
   if (!jobs_.contains(key)) {
+    if (should_stop) {
+      proto::BackupTaskResponse response;
+      MarkStopped(response);
+      co_return response;
+    }
     if (jobs_.size() >= kMaxJobCount) {
       co_return MakeError(StatusCode::kResourceExhausted, "the node is running {} backup tasks",
                           jobs_.size());
@@ -63,6 +74,13 @@ Task<StatusOr<proto::BackupTaskResponse>> BackupService::HandleTask(
     job.task.Spawn(RunJob(job));
   }
   const std::shared_ptr<Job> job = jobs_[key];
+  if (should_stop) {
+    job->request.set_should_stop(true);
+    // The task may wait long for its directory or its pacer before it notices.
+    if (job->response.has_complete_counts() && !job->response.is_finished()) {
+      MarkStopped(job->response);
+    }
+  }
   Clock& clock = runtime_.clock;
   job->lease_end_time = clock.GetTime() + kLeaseDuration;
   if (lease_task_.IsEmpty()) lease_task_.Spawn(ExpireLeases());
@@ -77,6 +95,7 @@ Task<> BackupService::RunJob(Job& job) {
   proto::BackupTaskResponse& response = job.response;
   *response.mutable_range() = job.request.range();
   *response.mutable_counts() = job.request.range().counts();
+  response.set_has_complete_counts(job.request.is_first_attempt());
   RemoveIdleWorkers();
   DirectoryWorker& worker = workers_.try_emplace(job.request.directory(), runtime_).first->second;
   const BackupTaskRunner runner(*node_, replicas_, topology_, worker, options_);

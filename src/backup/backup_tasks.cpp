@@ -142,7 +142,8 @@ Task<Status> RunRestoreTask(const BackupTaskContext& context,
   if (!backup.ok() || request.kind() == proto::BACKUP_TASK_KIND_CHECK_DESCRIPTOR) {
     co_return AddMountHint(backup.status());
   }
-  CO_RETURN_IF_ERROR(co_await ImportUsedOffsets(context.node, backup->descriptor.used_offsets()));
+  CO_RETURN_IF_ERROR(co_await ImportUsedOffsets(context, backup->descriptor.used_offsets(),
+                                                request.allows_other_tzdata()));
   co_return co_await RestoreRange(context, *std::move(backup), request);
 }
 

@@ -7,12 +7,17 @@
 #include <vector>
 
 #include "coordinator/coordinator_client.h"
+#include "event/timestamp.h"
 #include "event/zone_loader.h"
 #include "manifest/proto_conversion.h"
 #include "manifest/used_offsets.h"
 
 namespace waybill {
 namespace {
+
+constexpr int kMaxImportAttemptCount = 50;
+constexpr Duration kRefreshTimeout = 100ms;
+constexpr size_t kMaxListedConflictCount = 5;
 
 // Whether this node's rules for the zone of period give both ends of times its offset.
 StatusOr<bool> MatchesLocalRules(const proto::UsedOffsets::Period& period, TimeRange times) {
@@ -23,26 +28,9 @@ StatusOr<bool> MatchesLocalRules(const proto::UsedOffsets::Period& period, TimeR
          zone->At(absl::FromUnixMicros(times.last)).offset == period.offset_seconds();
 }
 
-}  // namespace
-
-Task<Status> ImportUsedOffsets(NodeContext& node, const proto::UsedOffsets& used) {
-  const proto::Topology& topology = node.topology->GetMessage();
-  if (ContainsUsedOffsets(topology.used_offsets(), used)) co_return OkStatus();
-  CO_RETURN_IF_ERROR(node.topology->CheckFeature(kUsedOffsetsFeature));
-  std::vector<std::string> addresses;
-  for (const proto::Process& process : topology.processes()) {
-    if (process.role() == proto::ROLE_COORDINATOR) addresses.push_back(process.rpc_address());
-  }
-  if (addresses.empty()) co_return absl::UnavailableError("no coordinator has registered");
-  CoordinatorClient coordinators(node.runtime, node.rpc, std::move(addresses));
-  proto::AddUsedOffsetsRequest request;
-  *request.mutable_change()->mutable_added() = used;
-  request.mutable_change()->set_current_time_us(node.runtime.clock.GetWallTimeUs());
-  co_return (co_await coordinators.Call(kAddUsedOffsetsMethod, std::move(request))).status();
-}
-
-StatusOr<std::vector<TimeShift>> ListTimeShifts(const proto::UsedOffsets& backup_offsets,
-                                                const proto::UsedOffsets& cluster_offsets) {
+// Describes the local times to which the backup gives another offset than the cluster.
+StatusOr<std::vector<std::string>> ListConflicts(const proto::UsedOffsets& backup_offsets,
+                                                 const proto::UsedOffsets& cluster_offsets) {
   std::set<std::string> names;
   for (const auto& period : backup_offsets.periods()) names.insert(period.time_zone());
   for (const auto& period : cluster_offsets.periods()) names.insert(period.time_zone());
@@ -51,26 +39,83 @@ StatusOr<std::vector<TimeShift>> ListTimeShifts(const proto::UsedOffsets& backup
   for (const auto& period : cluster_offsets.periods()) {
     periods_by_path[zone_paths.at(period.time_zone())].push_back(&period);
   }
-  std::vector<TimeShift> shifts;
+  std::vector<std::string> conflicts;
   for (const auto& source : backup_offsets.periods()) {
     for (const auto* target : periods_by_path[zone_paths.at(source.time_zone())]) {
       const int64_t seconds = int64_t{source.offset_seconds()} - target->offset_seconds();
       const TimeRange times =
           FromProto(source.times()).Intersect(ShiftTimes(FromProto(target->times()), -seconds));
       if (seconds == 0 || times.IsEmpty()) continue;
-      // A backup has both offsets if its source had restored one with other tzdata.
-      proto::UsedOffsets contradiction;
-      auto& period = *contradiction.add_periods() = *target;
-      ToProto(ShiftTimes(times, seconds), period.mutable_times());
-      if (ContainsUsedOffsets(backup_offsets, contradiction)) continue;
+      // A cluster that has both offsets has refused resends since it got the second one.
+      proto::UsedOffsets addition;
+      auto& period = *addition.add_periods() = source;
+      ToProto(times, period.mutable_times());
+      if (ContainsUsedOffsets(cluster_offsets, addition)) continue;
       // Equal rules also give two offsets to the local times that repeat, but those are refused.
       ASSIGN_OR_RETURN(const bool is_source_current, MatchesLocalRules(source, times));
       ASSIGN_OR_RETURN(const bool is_target_current,
                        MatchesLocalRules(*target, ShiftTimes(times, seconds)));
-      if (!is_source_current || !is_target_current) shifts.push_back({times, seconds * 1s / 1us});
+      if (is_source_current && is_target_current) continue;
+      conflicts.push_back(
+          fmt::format("{} from {} to {} ({:+} minutes from UTC in the backup, {:+} here)",
+                      source.time_zone(), FormatTimestamp(times.first), FormatTimestamp(times.last),
+                      source.offset_seconds() / 60.0, target->offset_seconds() / 60.0));
     }
   }
-  return shifts;
+  return conflicts;
+}
+
+Status CheckNoConflict(const proto::UsedOffsets& backup_offsets,
+                       const proto::UsedOffsets& cluster_offsets) {
+  ASSIGN_OR_RETURN(auto conflicts, ListConflicts(backup_offsets, cluster_offsets));
+  const size_t conflict_count = conflicts.size();
+  if (conflict_count == 0) return OkStatus();
+  conflicts.resize(std::min(conflict_count, kMaxListedConflictCount));
+  return MakeError(
+      StatusCode::kFailedPrecondition,
+      "no event was restored, because this cluster has converted local times with other tzdata "
+      "than the backup, so an event that both have would be stored twice; restore into an empty "
+      "cluster, or pass --allow-other-tzdata if no event of these periods was sent to both "
+      "(period_count={}): {}",
+      conflict_count, fmt::join(conflicts, "; "));
+}
+
+Task<Status> AddUsedOffsets(NodeContext& node, proto::UsedOffsetsChange change) {
+  std::vector<std::string> addresses;
+  for (const proto::Process& process : node.topology->GetMessage().processes()) {
+    if (process.role() == proto::ROLE_COORDINATOR) addresses.push_back(process.rpc_address());
+  }
+  if (addresses.empty()) co_return absl::UnavailableError("no coordinator has registered");
+  CoordinatorClient coordinators(node.runtime, node.rpc, std::move(addresses));
+  proto::AddUsedOffsetsRequest request;
+  *request.mutable_change() = std::move(change);
+  co_return (co_await coordinators.Call(kAddUsedOffsetsMethod, std::move(request))).status();
+}
+
+}  // namespace
+
+Task<Status> ImportUsedOffsets(const BackupTaskContext& context, proto::UsedOffsets backup_offsets,
+                               bool allows_other_tzdata) {
+  Clock& clock = context.node.runtime.clock;
+  proto::UsedOffsetsChange change;
+  MergeUsedOffsets(UnpackUsedOffsets(std::move(backup_offsets)), *change.mutable_added());
+  change.set_current_time_us(clock.GetWallTimeUs());
+  Status status;
+  for (int attempt = 0; attempt < kMaxImportAttemptCount; ++attempt) {
+    const SharedTopology topology = context.topology.GetTopology();
+    const auto cluster_offsets = UnpackUsedOffsets(topology->GetMessage().used_offsets());
+    if (ContainsUsedOffsets(cluster_offsets, change.added())) co_return OkStatus();
+    if (!allows_other_tzdata) CO_RETURN_IF_ERROR(CheckNoConflict(change.added(), cluster_offsets));
+    // Otherwise a client could add a conflict between the check and the change.
+    if (topology->HasFeature(kOffsetImportFeature)) {
+      change.set_expected_version(cluster_offsets.version());
+    }
+    status = co_await AddUsedOffsets(context.node, change);
+    if (!absl::IsFailedPrecondition(status)) co_return status;
+    context.topology.RequestRefresh(*topology);
+    co_await context.topology.WaitForChange(*topology, clock.GetTime() + kRefreshTimeout);
+  }
+  co_return absl::UnavailableError(status.message());
 }
 
 }  // namespace waybill

@@ -1,24 +1,15 @@
 #pragma once
 
-#include <vector>
-
+#include "backup/task_context.h"
 #include "proto/used_offsets.pb.h"
-#include "replica/node_context.h"
 
 namespace waybill {
 
 // Adds a backup's record to the cluster's, as a restore must before it inserts a row. See
-// manifest/used_offsets.h.
-Task<Status> ImportUsedOffsets(NodeContext& node, const proto::UsedOffsets& used);
-
-// The local times that a backup has within times are shift_us later in the cluster.
-struct TimeShift {
-  TimeRange times;
-  int64_t shift_us = 0;
-};
-
-// Returns the contradictions between the two records.
-StatusOr<std::vector<TimeShift>> ListTimeShifts(const proto::UsedOffsets& backup_offsets,
-                                                const proto::UsedOffsets& cluster_offsets);
+// manifest/used_offsets.h. Without allows_other_tzdata, it fails and adds nothing if that would
+// give a local time a second offset: a row does not show whether it is the other's copy or another
+// event.
+Task<Status> ImportUsedOffsets(const BackupTaskContext& context, proto::UsedOffsets backup_offsets,
+                               bool allows_other_tzdata);
 
 }  // namespace waybill

@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "backup/backup_reader.h"
-#include "backup/shifted_rows.h"
 #include "common/log.h"
+#include "manifest/restore_counts.h"
 #include "repair/quarantine_restore.h"
 
 namespace waybill {
@@ -34,6 +34,7 @@ class RangeRestore {
  public:
   RangeRestore(const BackupTaskContext& context, const proto::BackupTaskRequest& request)
       : context_(context),
+        request_(request),
         start_version_(request.start_version()),
         clock_(context.node.runtime.clock),
         hash_range_(FromProto(context.response.range().hash_range())),
@@ -46,7 +47,6 @@ class RangeRestore {
   Task<Status> Run(LoadedBackup backup) {
     ReportFileErrors(backup.file_errors);
     CO_RETURN_IF_ERROR(co_await ListEarlierEntries());
-    ShiftedRowFilter filter(context_, backup.descriptor, start_version_);
     if (backup.descriptor.cluster_id() != context_.node.topology->GetClusterId()) {
       origin_ = RowOrigin::kOtherCluster;
     }
@@ -61,9 +61,6 @@ class RangeRestore {
         return reader->ReadBatch(limits);
       }));
       ReportFileErrors(batch.file_errors);
-      CO_ASSIGN_OR_RETURN(const size_t shifted_count,
-                          co_await filter.RemoveShiftedRows(batch.rows));
-      counts_.set_shifted_count(counts_.shifted_count() + shifted_count);
       CO_RETURN_IF_ERROR(order_.ImportRows(origin_, batch.rows));
       if (!batch.rows.bytes.empty()) CO_RETURN_IF_ERROR(co_await StartWrite(std::move(batch.rows)));
       if (!batch.position) continue;
@@ -124,6 +121,10 @@ class RangeRestore {
     co_await context_.AcquireBytes(rows.bytes.size());
     while (HasMergeBacklog()) co_await SleepFor(clock_, kMergePollInterval);
     CO_RETURN_IF_ERROR(co_await WaitForWrites(GetLimits().batch_count - 1));
+    if (request_.should_stop()) {
+      CO_RETURN_IF_ERROR(co_await WaitForWrites(0));
+      co_return absl::CancelledError("the task was stopped");
+    }
     writes_.Spawn(WriteBatch(std::move(rows)));
     co_return OkStatus();
   }
@@ -152,6 +153,7 @@ class RangeRestore {
 
   Task<> WriteBatch(ReinsertedRows rows) {
     ++write_count_;
+    context_.response.clear_has_complete_counts();
     RestoreCounts counts;
     const RowWriter write_rows = std::bind_front(&RangeRestore::WriteRows, this);
     const RestoreOptions options{
@@ -160,21 +162,31 @@ class RangeRestore {
     if (error_.ok() && counts.duplicate_count > 0) {
       error_.Update(co_await order_.CompareRows(origin_, rows));
     }
-    if (start_version_ != 0 && counts.duplicate_count > 0) {
-      // These were inserted by an attempt whose result was lost, on this node or on another.
-      const uint64_t repeated_count =
-          counts.duplicate_count - std::min(counts.duplicate_count, CountEarlierRows(rows.bytes));
-      counts.inserted_count += repeated_count;
-      counts.duplicate_count -= repeated_count;
+    // An earlier task may have got this far.
+    if (!request_.is_first_attempt()) counts.uncertain_count = counts.duplicate_count;
+    if (start_version_ != 0 && counts.uncertain_count > 0) {
+      // The cluster lacked these before the restore.
+      const uint64_t new_count = std::min(
+          counts.uncertain_count,
+          counts.duplicate_count - std::min(counts.duplicate_count, CountEarlierRows(rows.bytes)));
+      counts.inserted_count += new_count;
+      counts.duplicate_count -= new_count;
+      counts.uncertain_count -= new_count;
+    }
+    if (context_.node.topology->HasFeature(kRestoreCountsFeature)) {
+      counts_.set_uncertain_count(counts_.uncertain_count() + counts.uncertain_count);
     }
     counts_.set_inserted_count(counts_.inserted_count() + counts.inserted_count);
     counts_.set_duplicate_count(counts_.duplicate_count() + counts.duplicate_count);
     counts_.set_expired_count(counts_.expired_count() + counts.expired_count);
     --write_count_;
+    context_.response.set_has_complete_counts(request_.is_first_attempt() && write_count_ == 0 &&
+                                              error_.ok());
     write_ended_.NotifyAll();
   }
 
   const BackupTaskContext& context_;
+  const proto::BackupTaskRequest& request_;
   const LogIndex start_version_;
   // Those that may have rows from before the restore.
   std::vector<ManifestEntry> earlier_entries_;

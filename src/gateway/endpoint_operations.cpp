@@ -7,7 +7,9 @@
 #include "gateway/operation_json.h"
 #include "gateway/read_request.h"
 #include "gateway/removal_check.h"
+#include "gateway/routing.h"
 #include "gateway/settings_json.h"
+#include "manifest/used_offsets.h"
 
 namespace waybill {
 namespace {
@@ -23,7 +25,7 @@ Status ReadOperationBody(EndpointCall& call, proto::OperationSpec& spec) {
     spec.add_shard_ids(*shard_id);
     return OkStatus();
   };
-  return ReadJsonBody(call, reader, {"shards", "dry_run", "allow_data_loss"},
+  return ReadJsonBody(call, reader, {"shards", "dry_run", "allow_data_loss", "allow_other_tzdata"},
                       [&](std::string_view key, JsonValue& value) {
                         return key == "shards" ? reader.ReadElements(value, add_shard_id)
                                                : AddBooleanParameter(call, key, value);
@@ -71,6 +73,16 @@ StatusOr<proto::SubmitOperationRequest> ReadSubmitRequest(EndpointCall& call) {
   ASSIGN_OR_RETURN(*spec.mutable_directory(),
                    GetArgument(parameters, signature->name, "directory", signature->has_directory));
   if (const std::string* const name = parameters.FindValue("backup")) spec.set_backup_name(*name);
+  ASSIGN_OR_RETURN(const bool allows_other_tzdata,
+                   parameters.GetChoice("allow_other_tzdata", {"false", "true"}));
+  if (allows_other_tzdata) {
+    if (spec.kind() != proto::OPERATION_KIND_RESTORE) {
+      return absl::InvalidArgumentError(R"(only restore takes "allow_other_tzdata")");
+    }
+    RETURN_IF_ERROR(CheckTopology(call.router.GetTopology()));
+    RETURN_IF_ERROR(call.router.GetTopology()->CheckFeature(kOffsetImportFeature));
+    spec.set_allows_other_tzdata(true);
+  }
   ASSIGN_OR_RETURN(const size_t is_dry_run, parameters.GetChoice("dry_run", {"false", "true"}));
   request.set_is_dry_run(is_dry_run == 1);
   const std::string* const request_id = parameters.FindValue("request_id");

@@ -42,12 +42,21 @@ TimeRange WidenTimes(TimeRange times, const std::string& zone_name, int64_t now_
 
 }  // namespace
 
+const proto::UsedOffsets& OffsetRecorder::GetRecord() {
+  const SharedTopology topology = topology_.GetTopology();
+  if (topology->GetMessage().used_offsets().version() != record_.version()) {
+    record_ = UnpackUsedOffsets(topology->GetMessage().used_offsets());
+    for (const auto& period : record_.periods()) recorded_zone_names_.insert(period.time_zone());
+  }
+  return record_;
+}
+
 StatusOr<std::vector<TimeRange>> OffsetRecorder::ListLocalChanges(absl::TimeZone time_zone) {
-  const proto::UsedOffsets& used = topology_.GetTopology()->GetMessage().used_offsets();
+  const proto::UsedOffsets& used = GetRecord();
   std::vector<TimeRange> changed_times;
   if (used.periods().empty()) return changed_times;
-  std::set<std::string> names = {time_zone.name()};
-  for (const auto& period : used.periods()) names.insert(names.end(), period.time_zone());
+  std::set<std::string> names = recorded_zone_names_;
+  names.insert(time_zone.name());
   if (!std::ranges::all_of(names, [&](const auto& name) { return zone_paths_.contains(name); })) {
     // A new name may come from a tzdata update that has turned an earlier one into a link.
     for (const auto& [name, path] : zone_paths_) names.insert(name);
@@ -81,9 +90,7 @@ Task<Status> OffsetRecorder::RecordTimes(absl::TimeZone time_zone, const TimeCov
   for (const TimeRange range : times.GetRanges()) {
     AppendUsedOffsets(name, local_offsets, range, required);
   }
-  const auto is_recorded = [&] {
-    return ContainsUsedOffsets(topology_.GetTopology()->GetMessage().used_offsets(), required);
-  };
+  const auto is_recorded = [&] { return ContainsUsedOffsets(GetRecord(), required); };
   // The batches of a live feed need the same addition. Those with other times must not queue.
   co_await extension_ended_.WaitUntil(clock_, clock_.GetTime() + kMaxCoalescingDelay, [&] {
     return !pending_zone_names_.contains(name) || is_recorded();
@@ -120,8 +127,9 @@ Task<Status> OffsetRecorder::ExtendRecord(absl::TimeZone time_zone, const TimeCo
   MergeUsedOffsets(required, added);
   const auto response = co_await coordinators_.Call(kAddUsedOffsetsMethod, std::move(request));
   if (!response.ok()) {
-    co_return MakeError(StatusCode::kUnavailable, "cannot record the offsets of timezone {}: {}",
-                        name, response.status());
+    const bool is_full = absl::IsInvalidArgument(response.status());
+    co_return MakeError(is_full ? StatusCode::kInvalidArgument : StatusCode::kUnavailable,
+                        "cannot record the offsets of timezone {}: {}", name, response.status());
   }
   const TimePoint deadline = clock_.GetTime() + kWaitTimeout;
   while (topology_.GetTopology()->GetVersion() < response->topology_version()) {

@@ -31,6 +31,8 @@ class OffsetRecorder {
                            std::span<const TimeRange> refused_times);
 
  private:
+  // The topology's record, unpacked. The result is valid until the next suspension.
+  const proto::UsedOffsets& GetRecord();
   // Covers the times that are recorded under any name of time_zone.
   StatusOr<std::vector<TimeRange>> ListLocalChanges(absl::TimeZone time_zone);
   // Returns once this node's topology has the addition.
@@ -41,6 +43,8 @@ class OffsetRecorder {
   CoordinatorClient& coordinators_;
   TopologyWatcher& topology_;
   ZoneVerifier& verifier_;
+  proto::UsedOffsets record_;
+  std::set<std::string> recorded_zone_names_;
   std::multiset<std::string> pending_zone_names_;  // One for each ExtendRecord in progress.
   std::map<std::string, std::string> zone_paths_;  // From ResolveZonePaths.
   Signal extension_ended_;

@@ -65,7 +65,9 @@ void AddBackupMembers(const proto::OperationStatus& status, Json& result) {
   } else {
     details["inserted"] = counts.inserted_count();
     details["duplicates"] = counts.duplicate_count();
+    if (counts.uncertain_count() > 0) details["uncertain_duplicates"] = counts.uncertain_count();
     details["expired"] = counts.expired_count();
+    if (operation.backup().has_incomplete_counts()) details["has_uncounted_events"] = true;
   }
 }
 

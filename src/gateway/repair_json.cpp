@@ -86,7 +86,11 @@ Json RenderSalvageProgress(const proto::SalvageRequest& request,
   if (request.should_insert()) {
     document["inserted"] = progress.inserted_count();
     document["duplicates"] = progress.duplicate_count();
+    if (const uint64_t count = progress.uncertain_count(); count > 0) {
+      document["uncertain_duplicates"] = count;
+    }
     document["expired"] = progress.expired_count();
+    document["run"] = FormatHex(progress.run_id());
   } else {
     document["readable"] = progress.inserted_count();
   }

@@ -33,8 +33,8 @@ constexpr std::string_view kInspectParameters[] = {"node", "id", "job"};
 constexpr std::string_view kRestoreParameters[] = {"node", "id", "job", "allow_foreign"};
 constexpr std::string_view kPurgeParameters[] = {"node", "id", "all", "allow_data_loss"};
 constexpr std::string_view kOperationParameters[] = {
-    "kind",   "shards",  "node",       "target_node",    "directory",
-    "backup", "dry_run", "request_id", "allow_data_loss"};
+    "kind",   "shards",  "node",       "target_node",     "directory",
+    "backup", "dry_run", "request_id", "allow_data_loss", "allow_other_tzdata"};
 constexpr std::string_view kCreateKeyParameters[] = {"role", "name", "sha256"};
 constexpr std::string_view kReadSettingsParameters[] = {"with_revision"};
 constexpr auto kSettingsParameters = [] {

@@ -138,16 +138,17 @@ Decision<uint64_t> RecordBuilder::AddTopologyCommand(const proto::TopologyComman
 }
 
 Decision<bool> RecordBuilder::AddUsedOffsets(const proto::UsedOffsetsChange& change) {
-  const proto::UsedOffsets& logged = state_.GetTopology()->GetMessage().used_offsets();
-  if (ContainsUsedOffsets(logged, change.added())) return false;
+  const Topology& topology = *state_.GetTopology();
+  ASSIGN_OR_RETURN(std::optional<proto::UsedOffsets> used,
+                   ApplyUsedOffsetsChange(topology.GetMessage().used_offsets(), change,
+                                          topology.HasFeature(kPackedOffsetsFeature)));
+  if (!used) return false;
   if (record_->has_topology() || record_->has_operation() || !record_->processes().empty()) {
     return std::nullopt;
   }
-  proto::UsedOffsets used = ApplyUsedOffsetsChange(logged, change);
-  if (ContainsUsedOffsets(logged, used)) return false;
-  used.set_version(index_);
-  if (!ReserveBytes(used.ByteSizeLong())) return std::nullopt;
-  *record_->mutable_topology()->mutable_used_offsets() = std::move(used);
+  used->set_version(index_);
+  if (!ReserveBytes(used->ByteSizeLong())) return std::nullopt;
+  *record_->mutable_topology()->mutable_used_offsets() = *std::move(used);
   return true;
 }
 

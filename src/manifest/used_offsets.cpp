@@ -1,6 +1,7 @@
 #include "manifest/used_offsets.h"
 
 #include <algorithm>
+#include <chrono>
 #include <cstdint>
 #include <tuple>
 #include <utility>
@@ -15,6 +16,8 @@ using Period = proto::UsedOffsets::Period;
 constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
 // No zone leaves an offset and returns to it within this time.
 constexpr int64_t kMaxClosedGapUs = 3 * kMicrosecondsPerDay;
+// It includes the year by which a node widens a recent time.
+constexpr int64_t kMaxPresentDistanceUs = 400 * kMicrosecondsPerDay;
 // Wider than all event times, and narrow enough for sums and differences.
 constexpr TimeRange kValidTimes = {-(int64_t{1} << 60), int64_t{1} << 60};
 
@@ -71,7 +74,82 @@ void JoinPeriods(int64_t max_gap_us, proto::UsedOffsets& used) {
   }
 }
 
+// Widens each period to whole seconds. That passes no change of an offset, which is at one too.
+void PackPeriods(proto::UsedOffsets& used) {
+  const auto round_down = [](int64_t time_us) {
+    return std::chrono::floor<std::chrono::seconds>(std::chrono::microseconds(time_us)).count();
+  };
+  const auto periods = std::exchange(*used.mutable_periods(), {});
+  const Period* previous = nullptr;
+  proto::UsedOffsets::PackedPeriods* packed = nullptr;
+  int64_t end_seconds = 0;
+  for (const Period& period : periods) {
+    if (previous == nullptr || !HasSameOffset(*previous, period)) {
+      packed = used.add_packed_periods();
+      packed->set_time_zone(period.time_zone());
+      packed->set_offset_seconds(period.offset_seconds());
+      end_seconds = 0;
+    }
+    previous = &period;
+    const int64_t start_seconds = round_down(GetTimes(period).first);
+    packed->add_bound_deltas(start_seconds - end_seconds);
+    end_seconds = round_down(GetTimes(period).last) + 1;
+    packed->add_bound_deltas(end_seconds - start_seconds);
+  }
+}
+
+int64_t GetDistanceUs(const Period& period, const proto::UsedOffsetsChange& change) {
+  const int64_t now_us = std::clamp(change.current_time_us(), kValidTimes.first, kValidTimes.last);
+  return std::max(GetTimes(period).first - now_us, now_us - GetTimes(period).last);
+}
+
+void DropDistantPeriods(const proto::UsedOffsetsChange& change, proto::UsedOffsets& used) {
+  auto& periods = *used.mutable_periods();
+  std::stable_sort(periods.pointer_begin(), periods.pointer_end(),
+                   [&](const Period* left, const Period* right) {
+                     return GetDistanceUs(*left, change) < GetDistanceUs(*right, change);
+                   });
+  periods.DeleteSubrange(kMaxUnpackedPeriodCount, periods.size() - kMaxUnpackedPeriodCount);
+  JoinPeriods(/*max_gap_us=*/0, used);
+}
+
+Status CheckPackedSize(const proto::UsedOffsets& used, const proto::UsedOffsetsChange& change) {
+  const bool has_distant_times =
+      !change.has_expected_version() &&
+      std::ranges::any_of(change.added().periods(), [&](const Period& period) {
+        return GetDistanceUs(period, change) > kMaxPresentDistanceUs;
+      });
+  const size_t max_size =
+      has_distant_times ? kMaxUsedOffsetsBytesForDistantTimes : kMaxUsedOffsetsBytes;
+  if (used.ByteSizeLong() <= max_size) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument,
+                   "the record of the offsets of local times would take {} bytes, above the limit "
+                   "of {}; send these times with their UTC offsets",
+                   used.ByteSizeLong(), max_size);
+}
+
 }  // namespace
+
+proto::UsedOffsets UnpackUsedOffsets(proto::UsedOffsets used) {
+  constexpr int64_t kMaxSeconds = kValidTimes.last / kMicrosecondsPerSecond;
+  for (const auto& packed : std::exchange(*used.mutable_packed_periods(), {})) {
+    int64_t seconds = 0;
+    const auto advance_bound = [&](int index) {
+      const int64_t delta =
+          std::clamp(packed.bound_deltas(index), -2 * kMaxSeconds, 2 * kMaxSeconds);
+      seconds = std::clamp(seconds + delta, -kMaxSeconds, kMaxSeconds);
+      return seconds * kMicrosecondsPerSecond;
+    };
+    for (int index = 0; index + 1 < packed.bound_deltas_size(); index += 2) {
+      Period& period = *used.add_periods();
+      period.set_time_zone(packed.time_zone());
+      period.set_offset_seconds(packed.offset_seconds());
+      period.mutable_times()->set_first(advance_bound(index));
+      period.mutable_times()->set_last(advance_bound(index + 1) - 1);
+    }
+  }
+  return used;
+}
 
 TimeRange ShiftTimes(TimeRange times, int64_t seconds) {
   const int64_t shift_us = seconds * kMicrosecondsPerSecond;
@@ -89,28 +167,36 @@ void AppendUsedOffsets(const std::string& zone_name, const proto::ZoneOffsets& t
 }
 
 void MergeUsedOffsets(const proto::UsedOffsets& source, proto::UsedOffsets& target) {
+  const bool is_packed = source.packed_periods_size() + target.packed_periods_size() > 0;
   target.mutable_periods()->MergeFrom(source.periods());
+  target.mutable_packed_periods()->MergeFrom(source.packed_periods());
+  target = UnpackUsedOffsets(std::move(target));
   JoinPeriods(/*max_gap_us=*/0, target);
+  if (is_packed) PackPeriods(target);
 }
 
-proto::UsedOffsets ApplyUsedOffsetsChange(proto::UsedOffsets used,
-                                          const proto::UsedOffsetsChange& change) {
-  used.clear_version();
-  MergeUsedOffsets(change.added(), used);
-  if (used.periods_size() > kMaxUsedPeriodCount) JoinPeriods(kMaxClosedGapUs, used);
-  if (used.periods_size() <= kMaxUsedPeriodCount) return used;
-  const int64_t now_us = std::clamp(change.current_time_us(), kValidTimes.first, kValidTimes.last);
-  const auto get_distance = [now_us](const Period* period) {
-    return std::max(GetTimes(*period).first - now_us, now_us - GetTimes(*period).last);
-  };
-  auto& periods = *used.mutable_periods();
-  std::stable_sort(periods.pointer_begin(), periods.pointer_end(),
-                   [&](const Period* left, const Period* right) {
-                     return get_distance(left) < get_distance(right);
-                   });
-  periods.DeleteSubrange(kMaxUsedPeriodCount, periods.size() - kMaxUsedPeriodCount);
-  JoinPeriods(/*max_gap_us=*/0, used);
-  return used;
+StatusOr<std::optional<proto::UsedOffsets>> ApplyUsedOffsetsChange(
+    const proto::UsedOffsets& used, const proto::UsedOffsetsChange& change, bool can_pack) {
+  const proto::UsedOffsets previous = UnpackUsedOffsets(used);
+  if (ContainsUsedOffsets(previous, change.added())) return std::nullopt;
+  if (change.has_expected_version() && change.expected_version() != used.version()) {
+    return MakeError(StatusCode::kFailedPrecondition,
+                     "the record of the offsets has version {}, not {}", used.version(),
+                     change.expected_version());
+  }
+  proto::UsedOffsets result = previous;
+  result.clear_version();
+  result.mutable_periods()->MergeFrom(change.added().periods());
+  JoinPeriods(/*max_gap_us=*/0, result);
+  if (result.periods_size() > kMaxUnpackedPeriodCount) JoinPeriods(kMaxClosedGapUs, result);
+  const bool is_large = result.periods_size() > kMaxUnpackedPeriodCount;
+  if (is_large && !can_pack) DropDistantPeriods(change, result);
+  if (ContainsUsedOffsets(previous, result)) return std::nullopt;
+  if (is_large && can_pack) {
+    PackPeriods(result);
+    RETURN_IF_ERROR(CheckPackedSize(result, change));
+  }
+  return result;
 }
 
 bool ContainsUsedOffsets(const proto::UsedOffsets& used, const proto::UsedOffsets& subset) {

@@ -4,22 +4,31 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "common/range.h"
+#include "common/status.h"
 #include "common/version.h"
 #include "proto/query.pb.h"
 #include "proto/used_offsets.pb.h"
 
 namespace waybill {
 
-// An older coordinator would drop the record from the topology.
-inline constexpr Feature kUsedOffsetsFeature{"recording the offsets of local times", 3};
+// Release 3 cannot read a packed record, and drops periods instead.
+inline constexpr Feature kPackedOffsetsFeature{"packing the offsets of local times", 4};
+inline constexpr Feature kOffsetImportFeature{"a restore with allow_other_tzdata", 4};
 
-// Each change logs the whole record.
-inline constexpr int kMaxUsedPeriodCount = 2048;
+// A record with more periods is packed, which takes about 8 bytes for each.
+inline constexpr int kMaxUnpackedPeriodCount = 2048;
+// Each change logs the whole record. The difference is kept for live feeds and restores.
+inline constexpr size_t kMaxUsedOffsetsBytes = 256 * kKiB;
+inline constexpr size_t kMaxUsedOffsetsBytesForDistantTimes = 192 * kKiB;
+
+// Only MergeUsedOffsets and ApplyUsedOffsetsChange take a packed record without this call.
+proto::UsedOffsets UnpackUsedOffsets(proto::UsedOffsets used);
 
 TimeRange ShiftTimes(TimeRange times, int64_t seconds);
 
@@ -27,13 +36,14 @@ TimeRange ShiftTimes(TimeRange times, int64_t seconds);
 void AppendUsedOffsets(const std::string& zone_name, const proto::ZoneOffsets& table,
                        TimeRange times, proto::UsedOffsets& used);
 
-// target becomes the union, in order, and keeps its version.
+// target becomes the union, in order, and keeps its version. It is packed if either one was.
 void MergeUsedOffsets(const proto::UsedOffsets& source, proto::UsedOffsets& target);
 
-// Returns the union, without a version. Above kMaxUsedPeriodCount, it first closes short gaps and
-// then drops the periods that are farthest from the present.
-proto::UsedOffsets ApplyUsedOffsetsChange(proto::UsedOffsets used,
-                                          const proto::UsedOffsetsChange& change);
+// Returns the union, without a version, or nothing if used needs no change. Above
+// kMaxUnpackedPeriodCount, it closes short gaps and then packs the periods, and fails if they do
+// not fit. Without can_pack, it drops those that are farthest from the present instead.
+StatusOr<std::optional<proto::UsedOffsets>> ApplyUsedOffsetsChange(
+    const proto::UsedOffsets& used, const proto::UsedOffsetsChange& change, bool can_pack);
 
 bool ContainsUsedOffsets(const proto::UsedOffsets& used, const proto::UsedOffsets& subset);
 

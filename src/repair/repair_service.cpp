@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "manifest/restore_counts.h"
 #include "part/row_order.h"
 #include "repair/loss_salvage.h"
 #include "repair/purge_guard.h"
@@ -36,6 +37,7 @@ void FillEntry(const QuarantineEntry& entry, proto::ListedQuarantineEntry* messa
 void FillProgress(const RestoreCounts& counts, proto::SalvageResponse& progress) {
   progress.set_inserted_count(counts.inserted_count);
   progress.set_duplicate_count(counts.duplicate_count);
+  progress.set_uncertain_count(counts.uncertain_count);
   progress.set_unreadable_count(counts.unreadable_count);
   progress.set_unconfirmed_count(counts.unconfirmed_count);
   progress.set_expired_count(counts.expired_count);
@@ -246,6 +248,10 @@ Task<StatusOr<proto::SalvageResponse>> RepairService::HandleSalvage(bool is_loss
   co_await job->finished.WaitUntil(context_->runtime.clock, context_->GetTime() + kMaxProgressDelay,
                                    [&] { return job->progress.is_finished(); });
   proto::SalvageResponse response = job->progress;
+  if (!context_->topology->HasFeature(kRestoreCountsFeature)) {
+    response.clear_uncertain_count();
+    response.clear_run_id();
+  }
   if (!response.is_finished() && job->progress_time < context_->GetTime() - kJobTimeout) {
     response.set_is_finished(true);
     response.set_error(fmt::format("the node has read nothing for {} s", kJobTimeout / 1s));
@@ -267,6 +273,7 @@ StatusOr<std::shared_ptr<RepairService::SalvageJob>> RepairService::FindOrStartJ
   auto job = jobs_.emplace_back(std::make_shared<SalvageJob>());
   job->request = request;
   job->is_loss = is_loss;
+  job->progress.set_run_id(context_->runtime.random());
   job->progress_time = context_->GetTime();
   tasks_.Spawn(RunJob(job));
   return job;

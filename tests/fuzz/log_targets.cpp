@@ -3,6 +3,7 @@
 
 #include "coordinator/checkpoint.h"
 #include "fuzz/fuzz_target.h"
+#include "manifest/used_offsets.h"
 #include "unit/manifest/test_cluster.h"
 
 namespace waybill {
@@ -117,11 +118,35 @@ std::vector<std::string> MakeCheckpointSeeds() {
   return {'\1' + JoinChunks(chunks)};
 }
 
+bool FuzzUsedOffsets(std::string_view input) {
+  proto::UsedOffsets stored;
+  if (!stored.ParseFromArray(input.data(), int(input.size()))) return false;
+  proto::UsedOffsets ordered;
+  MergeUsedOffsets(UnpackUsedOffsets(stored), ordered);
+  WAYBILL_CHECK(ContainsUsedOffsets(ordered, ordered));
+  proto::UsedOffsets packed;
+  MergeUsedOffsets(stored, packed);
+  WAYBILL_CHECK(UnpackUsedOffsets(packed).periods_size() == ordered.periods_size());
+  return true;
+}
+
+std::vector<std::string> MakeUsedOffsetsSeeds() {
+  proto::UsedOffsets used;
+  used.add_packed_periods();  // The union with a packed record is packed.
+  proto::UsedOffsets::Period& period = *used.add_periods();
+  period.set_time_zone("Europe/Berlin");
+  period.set_offset_seconds(3600);
+  period.mutable_times()->set_last(kMicrosecondsPerDay);
+  MergeUsedOffsets({}, used);
+  return {used.SerializeAsString()};
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> ListLogTargets() {
   return {{"log_records", FuzzLogRecords, MakeLogRecordSeeds},
-          {"checkpoint", FuzzCheckpoint, MakeCheckpointSeeds}};
+          {"checkpoint", FuzzCheckpoint, MakeCheckpointSeeds},
+          {"used_offsets", FuzzUsedOffsets, MakeUsedOffsetsSeeds}};
 }
 
 }  // namespace waybill

@@ -134,6 +134,7 @@ Status RunSubmitOperation(const SubmitOptions& options, OutputFormat format) {
                {"directory", options.directory}, {"backup", options.backup_name},
                {"dry_run", options.is_dry_run},  {"request_id", request_id}};
   if (options.kind == "forget_node") body["allow_data_loss"] = options.allows_data_loss;
+  if (options.allows_other_tzdata) body["allow_other_tzdata"] = true;
   const HttpRequest request = MakeJsonRequest(kOperationsTarget, body);
   const std::string retry_hint =
       options.is_dry_run

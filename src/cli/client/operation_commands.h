@@ -18,6 +18,7 @@ struct SubmitOptions {
   std::string request_id;  // Empty: a random one.
   bool is_dry_run = false;
   bool allows_data_loss = false;
+  bool allows_other_tzdata = false;
   bool should_wait = false;
 };
 

@@ -64,10 +64,15 @@ std::string FormatBackupResult(const Json& operation) {
   if (HasValue(operation, "restore")) {
     const Json& restore = operation["restore"];
     if (!HasValue(restore, "events")) return "";
-    return fmt::format("Of the {} of backup {}: {} inserted, {} already present, {} expired.\n",
-                       FormatCount(GetCount(restore, "events"), "event"),
-                       EscapeText(FormatCell(restore, "name")), GetCount(restore, "inserted"),
-                       GetCount(restore, "duplicates"), GetCount(restore, "expired"));
+    std::string text = fmt::format(
+        "Of the {} of backup {}: {}{} inserted, {} already present, {} expired.\n",
+        FormatCount(GetCount(restore, "events"), "event"), EscapeText(FormatCell(restore, "name")),
+        IsTrue(restore, "has_uncounted_events") ? "at least " : "", GetCount(restore, "inserted"),
+        GetCount(restore, "duplicates"), GetCount(restore, "expired"));
+    if (const uint64_t count = GetCount(restore, "uncertain_duplicates"); count > 0) {
+      text += fmt::format("An interrupted attempt may have inserted {} of those present.\n", count);
+    }
+    return text;
   }
   if (!HasValue(operation, "backup") || !HasValue(operation["backup"], "events")) return "";
   const Json& backup = operation["backup"];

@@ -43,16 +43,30 @@ Task<> SalvageEntry(Runtime& runtime, HttpClient& client, std::string target,
   Json body = {
       {"node", FormatCell(entry, "node")}, {"id", entry_id}, {"job", GenerateJobId(runtime)}};
   if (options.allows_foreign) body["allow_foreign"] = true;
+  std::set<std::string> run_ids;
+  bool may_have_missed_run = false;
+  const auto is_finished = [&](const Json& progress) {
+    run_ids.insert(FormatCell(progress, "run"));
+    return IsTrue(progress, "finished");
+  };
+  const auto record_attempt = [&](const StatusOr<HttpResponse>& response) {
+    may_have_missed_run |= run_ids.empty() && MayHaveTakenEffect(response);
+  };
   StatusOr<Json> result = co_await PollJob(
-      runtime, client, std::move(target), body,
-      [](const Json& progress) { return IsTrue(progress, "finished"); },
+      runtime, client, std::move(target), body, is_finished,
       [&](const Json& progress) {
         return fmt::format("entry {}: {} rows so far", entry_id,
                            GetCount(progress, "readable") + GetCount(progress, "inserted") +
                                GetCount(progress, "duplicates"));
-      });
+      },
+      record_attempt);
   entry.update(result.value_or(Json{{"failure", GetMessage(result.status())}}));
+  // A job that has started again finds the rows of its earlier run as duplicates.
+  if ((may_have_missed_run || run_ids.size() > 1) && GetCount(entry, "duplicates") > 0) {
+    entry["uncertain_duplicates"] = GetCount(entry, "duplicates");
+  }
   entry.erase("job");
+  entry.erase("run");
   entry.erase("finished");
 }
 
@@ -83,11 +97,13 @@ Task<StatusOr<Json>> RestoreEntries(Runtime& runtime, const QuarantineOptions& o
     if (!HasFailed(entry)) restored_ids.insert(FormatCell(entry, "id"));
     report["entries"].push_back(entry);
   }
-  for (const char* key : {"inserted", "duplicates", "expired", "unreadable"}) {
+  for (const char* key :
+       {"inserted", "duplicates", "uncertain_duplicates", "expired", "unreadable"}) {
     uint64_t sum = 0;
     for (const Json& entry : report["entries"]) sum += GetCount(entry, key);
     report[key] = sum;
   }
+  if (report["uncertain_duplicates"] == 0) report.erase("uncertain_duplicates");
   co_return report;
 }
 
@@ -153,6 +169,9 @@ std::string FormatRestoration(const Json& report) {
       "Inserted {}; {} already stored, {}{} unreadable.\n",
       FormatCount(GetCount(report, "inserted"), "new event"), GetCount(report, "duplicates"),
       CountEntriesWithoutFooter(report) > 0 ? "at least " : "", GetCount(report, "unreadable"));
+  if (const uint64_t count = GetCount(report, "uncertain_duplicates"); count > 0) {
+    text += fmt::format("An interrupted attempt may have inserted {} of those stored.\n", count);
+  }
   if (const uint64_t count = GetCount(report, "expired"); count > 0) {
     text +=
         fmt::format("Skipped {} older than the retention cutoff.\n", FormatCount(count, "event"));

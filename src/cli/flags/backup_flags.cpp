@@ -85,6 +85,8 @@ void AddBackupCommands(CommandSet& commands) {
       AddOperationCommand(commands, options, "restore", "Insert the events of a backup");
   restore.get_option("directory")->required();
   restore.add_option("name", options.backup_name, "Backup; by default, the latest");
+  restore.add_flag("--allow-other-tzdata", options.allows_other_tzdata,
+                   "Proceed although the cluster has converted local times with other rules");
   AddAcceptLossCommand(commands);
 }
 

@@ -26,6 +26,7 @@ bool AreSpecsEqual(const proto::OperationSpec& left, const proto::OperationSpec&
   return left.kind() == right.kind() && left.node_name() == right.node_name() &&
          left.target_node_name() == right.target_node_name() &&
          left.directory() == right.directory() && left.backup_name() == right.backup_name() &&
+         left.allows_other_tzdata() == right.allows_other_tzdata() &&
          std::ranges::is_permutation(left.shard_ids(), right.shard_ids());
 }
 

@@ -5,12 +5,15 @@
 
 #include "coordinator/operations/backup_status.h"
 #include "manifest/quorum.h"
+#include "runtime/task_group.h"
 
 namespace waybill {
 namespace {
 
 constexpr int kMaxTasksPerNode = 2;
 constexpr Duration kSchedulingInterval = 200ms;
+// Covers a write whose first attempt times out.
+constexpr Duration kStopTimeout = 6s;
 constexpr int kMaxFileErrorCount = 12;
 constexpr size_t kMaxFileErrorSize = 2 * kKiB;
 
@@ -34,6 +37,9 @@ BackupRanges::BackupRanges(Clock& clock, BackupTaskClient& client,
     proto::BackupTaskResponse& report = ranges_[range.hash_range().first()].report;
     *report.mutable_range() = range;
     *report.mutable_counts() = range.counts();
+  }
+  for (auto& [first_hash, range] : ranges_) {
+    range.may_have_started = progress.phase() != proto::BACKUP_PHASE_CHECKING;
   }
 }
 
@@ -82,6 +88,7 @@ void BackupRanges::CutRange(RangeState& range, uint64_t last_hash) {
   proto::RangeProgress& upper = *ranges_[last_hash + 1].report.mutable_range();
   ToProto(HashRange{last_hash + 1, lower.hash_range().last()}, upper.mutable_hash_range());
   if (lower.has_position()) *upper.mutable_position() = lower.position();
+  ranges_[last_hash + 1].may_have_started = range.may_have_started;
   lower.mutable_hash_range()->set_last(last_hash);
   range.failure_count = 0;
 }
@@ -102,6 +109,7 @@ NodeId BackupRanges::ChooseNode(NodeSet nodes, const RangeState& range) const {
 Task<> BackupRanges::RunTask(RangeState& range, proto::Process node,
                              proto::BackupTaskRequest request, Status& last_error) {
   *request.mutable_range() = range.report.range();
+  if (std::exchange(range.may_have_started, true)) request.clear_is_first_attempt();
   const uint64_t initial_event_count = CountRestoredEvents(request.range().counts());
   ++task_counts_[node.id()];
   const Status status = co_await client_.RunTask(node, std::move(request), range.report);
@@ -131,6 +139,32 @@ Task<> BackupRanges::RunTask(RangeState& range, proto::Process node,
   } else if (++range.failure_count >= BackupTaskClient::kMaxAttemptCount) {
     error_.Update(BackupTaskClient::MakeExhaustedError(status));
   }
+}
+
+Task<> BackupRanges::StopTasks(proto::BackupTaskRequest request) {
+  request.set_should_stop(true);
+  TaskGroup tasks;
+  for (auto& [first_hash, range] : ranges_) {
+    if (range.node_id != 0) tasks.Spawn(StopTask(range, request));
+  }
+  co_await tasks.WaitForAll(clock_, clock_.GetTime() + kStopTimeout);
+}
+
+Task<> BackupRanges::StopTask(RangeState& range, proto::BackupTaskRequest request) {
+  const proto::Process node = *client_.MakeView().GetTopology().FindProcess(range.node_id);
+  *request.mutable_range() = range.report.range();
+  proto::BackupTaskResponse report;
+  (co_await client_.RunTask(node, std::move(request), report)).IgnoreError();
+  // A node without the task has no range.
+  if (report.has_range()) range.report = std::move(report);
+}
+
+bool BackupRanges::HasCompleteCounts() const {
+  return std::ranges::all_of(ranges_, [](const auto& element) {
+    const proto::BackupTaskResponse& report = element.second.report;
+    return !element.second.may_have_started || report.range().is_done() ||
+           (report.is_finished() && report.has_complete_counts());
+  });
 }
 
 size_t BackupRanges::CountDoneRanges() const {

@@ -20,6 +20,12 @@ class BackupRanges {
   // request lacks only the range. Keeps the cause of the last failed attempt in last_error.
   Task<Status> RunTasks(proto::BackupTaskRequest request, Status& last_error);
 
+  // After RunTasks has ended or was cancelled: fetches the final counts of the running restore
+  // tasks.
+  Task<> StopTasks(proto::BackupTaskRequest request);
+  // Whether the counts of a restore include every row that it has inserted.
+  bool HasCompleteCounts() const;
+
   // A bounded sample of the files that the tasks of a restore could not read.
   FileErrors ListFileErrors() const;
   // Adds the ranges and their counts, as far as a successor could resume from them.
@@ -31,6 +37,7 @@ class BackupRanges {
   struct RangeState {
     proto::BackupTaskResponse report;  // Its range is the checkpoint.
     NodeId node_id = 0;                // Not 0 while a task is running.
+    bool may_have_started = false;
     uint64_t shard_byte_count = 0;
     int failure_count = 0;  // Since the last attempt that made progress.
     // The fewest bytes that a failed attempt at a backup has left to copy.
@@ -44,6 +51,7 @@ class BackupRanges {
   NodeId ChooseNode(NodeSet nodes, const RangeState& range) const;
   Task<> RunTask(RangeState& range, proto::Process node, proto::BackupTaskRequest request,
                  Status& last_error);
+  Task<> StopTask(RangeState& range, proto::BackupTaskRequest request);
   size_t CountDoneRanges() const;
 
   Clock& clock_;

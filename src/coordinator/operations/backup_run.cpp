@@ -2,6 +2,7 @@
 
 #include "coordinator/operations/backup_status.h"
 #include "coordinator/operations/scheduler.h"
+#include "manifest/restore_counts.h"
 #include "runtime/task_group.h"
 
 namespace waybill {
@@ -103,9 +104,14 @@ proto::Operation BackupRun::MakeFinishedOperation(proto::Operation operation,
   progress.clear_activity();
   progress.clear_start_version();
   progress.clear_remaining_byte_count();
+  if (HasRestoreCounts()) progress.set_has_incomplete_counts(!ranges_.HasCompleteCounts());
   operation.set_state(state);
   operation.set_finish_time_us(clock_.GetWallTimeUs());
   return operation;
+}
+
+bool BackupRun::HasRestoreCounts() const {
+  return !IsBackup() && client_.MakeView().GetTopology().HasFeature(kRestoreCountsFeature);
 }
 
 proto::BackupTaskRequest BackupRun::MakeRequest(proto::BackupTaskKind kind) const {
@@ -116,6 +122,7 @@ proto::BackupTaskRequest BackupRun::MakeRequest(proto::BackupTaskKind kind) cons
   request.set_name(progress_.name());
   request.set_start_version(progress_.start_version());
   request.set_is_expiry_held(true);
+  request.set_allows_other_tzdata(spec_.allows_other_tzdata());
   return request;
 }
 
@@ -177,8 +184,9 @@ Task<Status> BackupRun::RunRestore() {
   }
   // A successor must not choose a later backup once an event of this one has been inserted.
   while (logged_phase_ != proto::BACKUP_PHASE_COPYING) co_await phase_logged_.Wait();
-  CO_RETURN_IF_ERROR(
-      co_await ranges_.RunTasks(MakeRequest(proto::BACKUP_TASK_KIND_RESTORE_RANGE), last_error_));
+  proto::BackupTaskRequest request = MakeRequest(proto::BACKUP_TASK_KIND_RESTORE_RANGE);
+  request.set_is_first_attempt(HasRestoreCounts());
+  CO_RETURN_IF_ERROR(co_await ranges_.RunTasks(std::move(request), last_error_));
   co_return CheckRestoreIsComplete();
 }
 
@@ -187,7 +195,6 @@ Status BackupRun::CheckRestoreIsComplete() const {
   const uint64_t read_count = CountRestoredEvents(progress.counts());
   const uint64_t expected_count = progress.totals().row_count();
   const uint64_t omitted_count = progress.counts().omitted_count();
-  const uint64_t shifted_count = progress.counts().shifted_count();
   std::string omissions;
   if (omitted_count > 0) {
     omissions = fmt::format(
@@ -195,15 +202,7 @@ Status BackupRun::CheckRestoreIsComplete() const {
         "equal times; run `waybill upgrade finalize`, and repeat the restore",
         omitted_count);
   }
-  if (shifted_count > 0) {
-    omissions += fmt::format(
-        "{}{} events were omitted, because the cluster has the same events with their local times "
-        "converted by other tzdata; if they are not resends, restore the backup into an empty "
-        "cluster, and ingest them from its export",
-        omissions.empty() ? "" : "; ", shifted_count);
-  }
-  if (read_count + omitted_count + shifted_count == expected_count &&
-      progress.file_errors().empty()) {
+  if (read_count + omitted_count == expected_count && progress.file_errors().empty()) {
     return omissions.empty() ? OkStatus() : absl::FailedPreconditionError(omissions);
   }
   std::string message = fmt::format(
@@ -217,6 +216,9 @@ Status BackupRun::CheckRestoreIsComplete() const {
 }
 
 Task<Status> BackupRun::AbortTasks() {
+  if (HasRestoreCounts()) {
+    co_await ranges_.StopTasks(MakeRequest(proto::BACKUP_TASK_KIND_RESTORE_RANGE));
+  }
   const auto request = MakeRequest(IsBackup() ? proto::BACKUP_TASK_KIND_ABORT_BACKUP
                                               : proto::BACKUP_TASK_KIND_ABORT_RESTORE);
   // In an earlier phase, a descriptor with this name is that of another backup.

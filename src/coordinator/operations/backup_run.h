@@ -20,6 +20,8 @@ class BackupRun {
 
  private:
   bool IsBackup() const { return spec_.kind() == proto::OPERATION_KIND_BACKUP; }
+  // Whether it is a restore with kRestoreCountsFeature.
+  bool HasRestoreCounts() const;
   proto::BackupTaskRequest MakeRequest(proto::BackupTaskKind kind) const;
   proto::BackupProgress MakeCheckpoint() const;
   proto::Operation MakeFinishedOperation(proto::Operation operation,

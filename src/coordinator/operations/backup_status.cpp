@@ -91,7 +91,7 @@ void AddCounts(const proto::BackupCounts& counts, proto::BackupCounts& sum) {
   sum.set_duplicate_count(sum.duplicate_count() + counts.duplicate_count());
   sum.set_expired_count(sum.expired_count() + counts.expired_count());
   sum.set_omitted_count(sum.omitted_count() + counts.omitted_count());
-  sum.set_shifted_count(sum.shifted_count() + counts.shifted_count());
+  sum.set_uncertain_count(sum.uncertain_count() + counts.uncertain_count());
 }
 
 uint64_t CountRestoredEvents(const proto::BackupCounts& counts) {

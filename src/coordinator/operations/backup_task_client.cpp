@@ -20,6 +20,7 @@ Task<Status> BackupTaskClient::RunTask(proto::Process node, proto::BackupTaskReq
   for (TimePoint reply_time = clock_.GetTime(); !response.is_finished();) {
     StatusOr<proto::BackupTaskResponse> reply = co_await rpc_.Call(
         kRunBackupTaskMethod, {node.rpc_address(), node.id()}, request, kCallTimeout);
+    request.clear_is_first_attempt();  // The next call may start the task again.
     if (reply.ok()) {
       response = *std::move(reply);
       reply_time = clock_.GetTime();
