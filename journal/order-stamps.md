@@ -46,6 +46,8 @@ value, through splits, shard merges and `recover`. Every copy keeps the stamp, a
   change, and names the finalize.
 - **Cursors.** A lowered row can cross a cursor. A version in the manifest would refuse every cursor of the shard,
   and cannot cover a scan, whose token is the highest of several shards. So a cursor counts the ties before it.
+  The first form refused any higher count. An independent model tester showed that a new tie raises the count of a
+  descending cursor, which is now refused only for a lower one.
 - **Exports** sort each run of ties on the replica, and read a run of over 1 MiB as a timeline does. A client
   computes its cursor from a line, which has no stamp, so the replica finds the row by its tie breaker. A cursor of
   the old format is refused only where the two orders differ, so that other clients keep working.

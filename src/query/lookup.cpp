@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "query/scan_order.h"
+
 namespace waybill {
 namespace {
 
@@ -26,10 +28,11 @@ class TimelineCollector {
   TimeRange GetTimeRange() const { return time_range_; }
   // Whether the size limit excluded a row.
   bool IsTruncated() const { return is_truncated_; }
-  // Whether the row of ShipmentLookup::after was offered with another order version, or follows
-  // more ties than it did.
+  // Whether the row of ShipmentLookup::after was offered with another order version, or a tie has
+  // crossed it.
   bool HasForeignCursor() const {
-    return has_foreign_cursor_ || (after_tie_count_ != 0 && skipped_tie_count_ > after_tie_count_);
+    return has_foreign_cursor_ ||
+           HasTieCrossedCursor(order_.is_descending, after_tie_count_, skipped_tie_count_);
   }
 
   // Returns false if no row that follows this one in its part can be kept. A part does not sort

@@ -51,6 +51,15 @@ struct ScanOrder {
   ScanKey ComputeKey(RowView row, uint64_t order_version) const;
 };
 
+// Whether a restore has moved a tie across a cursor, before which the earlier pages had
+// returned_count ties and this one skips skipped_count. A restore only lowers order versions. New
+// ties have the highest ones, so a descending page skips them.
+constexpr bool HasTieCrossedCursor(bool is_descending, uint64_t returned_count,
+                                   uint64_t skipped_count) {
+  if (returned_count == 0 || skipped_count == 0) return false;
+  return is_descending ? skipped_count < returned_count : skipped_count > returned_count;
+}
+
 // Keeps the first of the rows that are offered to it, without a gap, within a count and a size.
 class RowPage {
  public:
@@ -76,10 +85,11 @@ class RowPage {
   const std::optional<ScanKey>& GetEndKey() const { return end_key_; }
   // Whether a limit has excluded a row.
   bool IsTruncated() const { return is_truncated_; }
-  // Whether the row of ScanRequest::after was offered with another order version, or follows more
-  // ties than it did.
+  // Whether the row of ScanRequest::after was offered with another order version, or a tie has
+  // crossed it.
   bool HasForeignCursor() const {
-    return has_foreign_cursor_ || (after_tie_count_ != 0 && skipped_tie_count_ > after_tie_count_);
+    return has_foreign_cursor_ ||
+           HasTieCrossedCursor(order_.is_descending, after_tie_count_, skipped_tie_count_);
   }
   // The next page's ScanRequest::after_tie_count. This page must have a row.
   uint64_t CountLastTies() const;

@@ -1,5 +1,7 @@
 """Events with equal times keep the order of their batch, or of the command's input."""
 
+import pytest
+
 from harness.events import encode_ndjson, make_event, make_shipment_id
 
 
@@ -41,3 +43,23 @@ def test_ingest_keeps_the_order_of_equal_times_across_batches(shared_cluster):
     shared_cluster.run_command("ingest", "-", "--batch-size=1", input_text=encode_ndjson(events))
     stored = shared_cluster.run_json_command("get", shipment_id, "--consistency=strong")["events"]
     assert [event["event_id"] for event in stored] == event_ids
+
+
+@pytest.mark.parametrize("order", ["asc", "desc"])
+@pytest.mark.parametrize("kind", ["timeline", "scan"])
+def test_cursor_within_ties_stays_valid_beside_new_ones(api, kind, order):
+    shipment_id = make_shipment_id()
+    events = [make_event(shipment_id, status=f"step-{index}") for index in range(9)]
+    api.save_events(events[:6])
+    parameters = {"limit": 2, "order": order, "consistency": "strong"}
+    returned_events = []
+    for new_event in events[6:]:
+        if kind == "timeline":
+            page = api.get_timeline(shipment_id, **parameters)
+        else:
+            query = {"where": {"shipment_id": shipment_id}, **parameters}
+            page = api.run_query("/v1/query", query).parse_json()
+        returned_events += page["events"]
+        parameters["cursor"] = page.get("next_cursor")
+        api.save_events([new_event])
+    assert returned_events == (events[:6] if order == "asc" else events[5::-1])

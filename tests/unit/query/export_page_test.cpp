@@ -139,6 +139,22 @@ TEST_F(TieCursorTest, TimelineRefusesACursorThatARowHasCrossed) {
   EXPECT_TRUE(absl::IsInvalidArgument(read_page(-1).status()));
 }
 
+TEST_F(TieCursorTest, DescendingTimelineAcceptsANewTieButNoLoweredOne) {
+  const auto read_page = [&](int64_t third_version, uint64_t tie_count) {
+    ShipmentLookup lookup{.shipment_id = "a",
+                          .hash = HashShipmentId("a"),
+                          .is_descending = true,
+                          .after = TimelinePosition::FromRow(ViewRow(rows_[1]), 2),
+                          .parts = MakeScan(1, 2, third_version).parts,
+                          .after_tie_count = tie_count};
+    ReadContext context = ReadContext::ForWorker();
+    return ReadTimeline(lookup, 10, context);
+  };
+  EXPECT_EQ(read_page(3, 1).value().rows(), rows_[0]);
+  EXPECT_EQ(read_page(3, 2).value().rows(), rows_[0]);
+  EXPECT_TRUE(absl::IsInvalidArgument(read_page(0, 2).status()));
+}
+
 TEST_F(TieCursorTest, ScanCountsTiesAndRefusesACursorThatARowHasCrossed) {
   proto::ScanRequest request;
   request.set_max_row_count(10);
