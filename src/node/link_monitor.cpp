@@ -29,8 +29,7 @@ constexpr Duration kRetryWindow = 750ms;
 }  // namespace
 
 Task<Status> CheckLink(RpcClient& rpc, const proto::Process& process, size_t padding_size) {
-  const Status status = co_await ProbeProcess(rpc, process, kCallTimeout, padding_size);
-  co_return absl::IsUnimplemented(status) ? OkStatus() : status;
+  return ProbeProcess(rpc, process, kCallTimeout, padding_size);
 }
 
 LinkMonitor::LinkMonitor(Clock& clock, RpcClient& rpc, const SharedTopology& topology,

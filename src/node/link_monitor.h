@@ -9,7 +9,7 @@
 
 namespace waybill {
 
-// As ProbeProcess, but any answer of release 1 is a success.
+// ProbeProcess with the timeout of a link check.
 Task<Status> CheckLink(RpcClient& rpc, const proto::Process& process, size_t padding_size = 0);
 
 // Keeps calling the processes that a node's commits may need, at their advertised addresses: the

@@ -138,6 +138,17 @@ def test_status_reports_an_outage_if_part_reads_hang_on_all_replicas(new_cluster
     api.save_events(make_batch(40))
 
 
+def test_status_names_the_error_with_which_every_write_fails(new_cluster, failing_io):
+    api = new_cluster.get_api("node-3")
+    save_merged_part(new_cluster)
+    failing_io.start_failures("read_buffered", "ENOMEM", "*/node-[012]/data/parts/*")
+    write_until(api, lambda: "shard_unwritable" in get_problems(new_cluster), "the outage")
+    assert "Cannot allocate memory" in get_problems(new_cluster)["shard_unwritable"]["detail"]
+    failing_io.stop_failures()
+    wait_until(lambda: "shard_unwritable" not in get_problems(new_cluster), "the end of the outage")
+    api.save_events(make_batch(40))
+
+
 def test_stalled_duplicate_check_is_no_outage_after_a_takeover(new_cluster, failing_io):
     api = new_cluster.get_api("node-3")
     save_merged_part(new_cluster)
