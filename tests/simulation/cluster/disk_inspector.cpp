@@ -143,18 +143,18 @@ bool NamesIoError(const proto::QuarantineRecord& record) {
   return record.detail().find(SimulatedDisk::kIoErrorMessage) != std::string::npos;
 }
 
-std::multimap<PartId, PartCopy> FindReadableCopies(const SimulatedDisk& disk) {
-  std::multimap<PartId, PartCopy> copies;
+std::multimap<PartId, InspectedCopy> FindReadableCopies(const SimulatedDisk& disk) {
+  std::multimap<PartId, InspectedCopy> copies;
   for (const auto& [path, bytes] : disk.GetDurableFiles()) {
     if (disk.HasUnreadableByte(path)) continue;
     const SplitPath split_path(path);
-    if (const auto id = split_path.ParsePartId()) copies.emplace(*id, PartCopy{path, bytes});
+    if (const auto id = split_path.ParsePartId()) copies.emplace(*id, InspectedCopy{path, bytes});
     const auto generation = split_path.ParseSegmentGeneration();
     if (!generation) continue;
     const auto records = ScanSegment(bytes, *generation);
     if (!records.ok()) continue;
     for (const SegmentRecord& record : *records) {
-      if (record.is_intact) copies.emplace(record.part_id, PartCopy{path, record.payload});
+      if (record.is_intact) copies.emplace(record.part_id, InspectedCopy{path, record.payload});
     }
   }
   return copies;

@@ -43,13 +43,13 @@ std::optional<proto::QuarantineRecord> FindQuarantineRecord(
     const std::map<std::string, std::string_view>& files, std::string_view entry_id);
 bool NamesIoError(const proto::QuarantineRecord& record);
 
-struct PartCopy {
+struct InspectedCopy {
   std::string path;  // Of a part file or a segment.
   std::string_view bytes;
 };
 
 // The readable, durable part files and intact segment records, with their paths.
-std::multimap<PartId, PartCopy> FindReadableCopies(const SimulatedDisk& disk);
+std::multimap<PartId, InspectedCopy> FindReadableCopies(const SimulatedDisk& disk);
 
 struct StoredFiles {
   std::vector<PartId> part_ids;
