@@ -1,6 +1,7 @@
 // Backups and restores under the seed's faults, with paused copiers and damaged backup files.
 #include <absl/strings/match.h>
 
+#include <cstring>
 #include <functional>
 #include <set>
 
@@ -30,6 +31,10 @@ class BackupPhase {
     // The observer outlives the phase, because a superseded copier may still publish.
     disk_.SetMoveObserver([&run](const std::string& /*source_path*/, const std::string& target_path,
                                  std::string_view bytes) {
+      if (run.on_backup_file && !target_path.empty()) {
+        run.on_backup_file(std::string_view(target_path).substr(std::strlen(kBackupPath) + 1),
+                           bytes);
+      }
       if (!IsPartPath(target_path) || Part::OpenFromMemory(std::string(bytes)).ok()) return;
       run.verdict.ReportSafetyViolation("backup", "the damaged file {} is published", target_path);
     });

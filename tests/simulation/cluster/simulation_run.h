@@ -48,6 +48,8 @@ struct SimulationRun {
   const Scenario scenario;
   Verdict verdict;
   FrameObserver on_frame;  // May be null.
+  // Receives each file that a backup publishes, with its path in the directory. May be null.
+  std::function<void(std::string_view path, std::string_view bytes)> on_backup_file;
   EventModel model;
   SimulatedCluster cluster;
   ManifestChecker manifest_checker;

@@ -4,6 +4,7 @@
 #include <array>
 #include <vector>
 
+#include "previous_release/backup/backup_directory.h"
 #include "previous_release/common/version.h"
 #include "previous_release/manifest/log_record.h"
 #include "previous_release/part/part.h"
@@ -133,6 +134,22 @@ Status CheckPreviousFile(std::string_view path, std::string_view bytes) {
       RETURN_IF_ERROR(CheckPart(record.payload));
   }
   return previous_release::ParseAnyPartFileName(file_name) ? CheckPart(bytes) : OkStatus();
+}
+
+Status CheckPreviousBackupFile(std::string_view path, std::string_view bytes) {
+  using Directory = previous_release::BackupDirectory;
+  constexpr auto kMagic = previous_release::MetadataMagic::kBackup;
+  const std::string_view top_level_name = path.substr(0, path.find('/'));
+  if (top_level_name == Directory::kIdentityName) {
+    return CheckMetadataRecords<previous_release::proto::BackupDirectoryIdentity>(kMagic, bytes);
+  }
+  if (top_level_name == Directory::kDescriptorsName) {
+    return CheckMetadataRecords<previous_release::proto::BackupDescriptor>(kMagic, bytes);
+  }
+  if (top_level_name == Directory::kManifestsName) {
+    return CheckMetadataRecords<previous_release::proto::BackupManifest>(kMagic, bytes);
+  }
+  return top_level_name == Directory::kPartsName ? CheckPart(bytes) : OkStatus();
 }
 
 Status CheckPreviousFrame(const FrameHeader& header, std::string_view payload) {

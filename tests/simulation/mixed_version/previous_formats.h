@@ -14,6 +14,8 @@ Status CheckPreviousAppend(const LogAppend& append);
 // The same for a file in a data directory, which must also have a name that the previous release
 // knows.
 Status CheckPreviousFile(std::string_view path, std::string_view bytes);
+// The same for a file that is renamed to path, which is relative to a backup directory.
+Status CheckPreviousBackupFile(std::string_view path, std::string_view bytes);
 // Checks the message version, and the part in a replication request.
 Status CheckPreviousFrame(const FrameHeader& header, std::string_view payload);
 

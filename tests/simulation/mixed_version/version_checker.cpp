@@ -17,10 +17,19 @@ VersionChecker::VersionChecker(SimulationRun& run) : run_(run) {
       ReportEarlyFormat(fmt::format("a frame of method {}", header.method_id), status);
     }
   };
+  run.on_backup_file = [this](std::string_view path, std::string_view bytes) {
+    if (is_finalized_) return;
+    if (const Status status = CheckPreviousBackupFile(path, bytes); !status.ok()) {
+      ReportEarlyFormat(fmt::format("the backup file {}", path), status);
+    }
+  };
   tasks_.Spawn(RunDiskChecks());
 }
 
-VersionChecker::~VersionChecker() { run_.on_frame = nullptr; }
+VersionChecker::~VersionChecker() {
+  run_.on_frame = nullptr;
+  run_.on_backup_file = nullptr;
+}
 
 void VersionChecker::CheckDisk(const Server& node) {
   if (is_finalized_) return;
