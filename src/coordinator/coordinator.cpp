@@ -9,7 +9,6 @@
 #include "coordinator/request_handler.h"
 #include "coordinator/role_mover.h"
 #include "coordinator/standby_monitor.h"
-#include "coordinator/stop_survey.h"
 #include "coordinator/topology_changer.h"
 #include "coordinator/zone_handler.h"
 #include "manifest/registration.h"
@@ -85,8 +84,6 @@ class Coordinator::Implementation {
     if (options_.check_log_servers) {
       server_.AddMethod(kCheckEtcdMembersMethod, options_.check_log_servers);
     }
-    server_.AddMethod(kCheckSafeToStopMethod,
-                      std::bind_front(&Implementation::CheckSafeToStop, this));
     server_.AddMethod(kZoneOffsetsMethod, HandleZoneOffsets);
     server_.AddMethod(kFinalizeOfflineMethod, [this](const proto::FinalizeUpgradeRequest&) {
       return FinalizeOffline(runtime_, follower_, appender_);
@@ -159,18 +156,6 @@ class Coordinator::Implementation {
     role_mover_.AddMetrics(metrics);
     for (const MetricSource& add_metrics : options_.metric_sources) co_await add_metrics(metrics);
     co_return metrics.GetMessage();
-  }
-
-  Task<StatusOr<proto::CheckSafeToStopResponse>> CheckSafeToStop(
-      proto::CheckSafeToStopRequest request) {
-    CO_ASSIGN_OR_RETURN(auto status, co_await handler_.HandleClusterStatus({}));
-    const StopRequest stop{.names = {request.node_name()}};
-    CO_ASSIGN_OR_RETURN(const std::vector<std::string> reasons,
-                        co_await CheckStop(runtime_.clock, rpc_, std::move(status), stop));
-    proto::CheckSafeToStopResponse response;
-    handler_.FillHeader(response.mutable_header());
-    response.mutable_reasons()->Add(reasons.begin(), reasons.end());
-    co_return response;
   }
 
   void AddHostStatus(proto::ClusterStatusResponse& status) const {

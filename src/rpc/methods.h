@@ -36,8 +36,7 @@ inline constexpr Method<proto::CancelOperationRequest, proto::OperationResponse>
     kCancelOperationMethod{7};
 inline constexpr Method<proto::UpdateSettingsRequest, proto::UpdateSettingsResponse>
     kUpdateSettingsMethod{8};
-inline constexpr Method<proto::CheckSafeToStopRequest, proto::CheckSafeToStopResponse>
-    kCheckSafeToStopMethod{9};
+// The id 9 is reserved.
 inline constexpr Method<proto::RemoveCoordinatorRequest, proto::RemoveCoordinatorResponse>
     kRemoveCoordinatorMethod{400, true};
 inline constexpr Method<proto::FinalizeUpgradeRequest, proto::FinalizeUpgradeResponse>

@@ -1,5 +1,7 @@
 #include "simulation/cluster/operation_client.h"
 
+#include "coordinator/stop_survey.h"
+
 namespace waybill {
 namespace {
 
@@ -236,12 +238,12 @@ Task<> OperationClient::StopNodeGracefully() {
   if (is_stopping_node_ || node.is_out_of_service) co_return;
   is_stopping_node_ = true;
   co_await TakeOutOfService(node);
-  proto::CheckSafeToStopRequest request;
-  request.set_node_name(node.GetName());
-  const auto response = co_await Call(kCheckSafeToStopMethod, request);
-  if (response.ok() && !response->reasons().empty()) {
+  const auto status = co_await Call(kClusterStatusMethod, proto::ClusterStatusRequest());
+  StatusOr<std::vector<std::string>> reasons = absl::UnavailableError("no cluster status");
+  if (status.ok()) reasons = co_await CheckStop(clock_, rpc_, *status, {.names = {node.GetName()}});
+  if (reasons.ok() && !reasons->empty()) {
     world_.IncrementCounter("operator.unsafe_to_stop");
-  } else if (response.ok() && co_await SimulatedCluster::StopGracefully(node)) {
+  } else if (reasons.ok() && co_await SimulatedCluster::StopGracefully(node)) {
     world_.IncrementCounter("operator.graceful_stop");
     // Lets the event of node that finished the stop return.
     co_await SleepFor(clock_, 1us);

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "coordinator/process_probe.h"
+#include "coordinator/stop_survey.h"
 #include "rpc/rpc_server.h"
 #include "unit/coordinator/coordinator_fixture.h"
 #include "unit/coordinator/operation_model.h"
@@ -187,17 +188,19 @@ TEST_F(OperationDriverTest, SaysWhyANodeCannotBeRebuiltOrStopped) {
   world_.RunFor(10s);
   EXPECT_THAT(GetStatus().rebuild_suspension_reason(),
               HasSubstr(R"(cannot rebuild node "node-2")"));
-  proto::CheckSafeToStopRequest request;
-  request.set_node_name("node-1");
-  EXPECT_EQ(CallHost(GetFollower(), kCheckSafeToStopMethod, request).value().reasons_size(), 2);
+  const auto list_stop_reasons = [this](proto::ClusterStatusResponse status) {
+    Clock& clock = node_process_.GetRuntime().clock;
+    return world_.RunTask(CheckStop(clock, rpc_, std::move(status), {.names = {"node-1"}})).value();
+  };
+  EXPECT_EQ(list_stop_reasons(CallHost(GetFollower(), kClusterStatusMethod, {}).value()).size(), 2);
 
   down_ids_.clear();
   world_.RunFor(2s);
   EXPECT_EQ(GetStatus().rebuild_suspension_reason(), "");
   // The fixture's nodes send heartbeats, but answer no call.
-  EXPECT_EQ(CallAny(kCheckSafeToStopMethod, request).value().reasons_size(), 2);
+  EXPECT_EQ(list_stop_reasons(GetStatus()).size(), 2);
   const std::array servers = {StartStatusServer(2), StartStatusServer(3)};
-  EXPECT_THAT(CallAny(kCheckSafeToStopMethod, request).value().reasons(), IsEmpty());
+  EXPECT_THAT(list_stop_reasons(GetStatus()), IsEmpty());
   EXPECT_THAT(log_state_.GetOperations(), IsEmpty());
 }
 
