@@ -119,7 +119,6 @@ class RangeBackup {
                           state->GetShardId(), (*missing)->entry.part.id);
       if (status.ok()) {
         cutoff_us_ = state->GetCutoff();
-        losses_ = manifest.GetLosses();
         co_return QueueSnapshot(snapshot);
       }
       if (clock_.GetTime() >= deadline) co_return status;
@@ -237,7 +236,6 @@ class RangeBackup {
     ToProto(hash_range_, manifest.mutable_hash_range());
     manifest.set_version(version_);
     manifest.set_cutoff_us(cutoff_us_);
-    for (const ManifestEntry& loss : losses_) ToProto(loss, manifest.add_losses());
     CO_ASSIGN_OR_RETURN(const uint64_t row_count, co_await CountRows({.first = cutoff_us_}));
     manifest.set_row_count(row_count);
     proto::BackupCounts& counts = *response_.mutable_counts();
@@ -273,7 +271,6 @@ class RangeBackup {
   LogIndex version_ = 0;
   int64_t cutoff_us_ = kNoCutoff;
   std::vector<ManifestEntry> entries_;
-  std::vector<ManifestEntry> losses_;
 };
 
 }  // namespace
