@@ -43,7 +43,9 @@ value, through splits, shard merges and `recover`. Every copy keeps the stamp, a
 - **Older stamps.** Another cluster's log indexes move down by 2^54, below part format 1's 0. Subtracting, instead
   of mapping into one range, keeps the order through successive restores.
 - **Cluster version 3** keeps release 3's default mapping and has no search. It refuses a restore that needs a
-  change, and names the finalize.
+  change, and names the finalize. The two versions thus map another cluster's log indexes differently, and an
+  independent model tester reversed ties with a finalize during a restore. So a finalize is refused while a restore
+  runs, and a foreign quarantine entry needs version 4. One mapping for both could not precede part format 1's 0.
 - **Cursors.** A lowered row can cross a cursor. A version in the manifest would refuse every cursor of the shard,
   and cannot cover a scan, whose token is the highest of several shards. So a cursor counts the ties before it.
   The first form refused any higher count. An independent model tester showed that a new tie raises the count of a
@@ -56,3 +58,6 @@ value, through splits, shard merges and `recover`. Every copy keeps the stamp, a
 
 Two events from before cluster version 4 with a rollback between them, and no `recover`, have only their log
 indexes. Release 3's search guessed some of these orders from the backup's manifest version, and got others wrong.
+
+An insert part of a node that returns after `recover` lowers nothing, because it may be a failed attempt. If a client
+has sent only some of its ties again meanwhile, those stay behind the others.

@@ -6,6 +6,7 @@
 #include "backup/backup_reader.h"
 #include "common/log.h"
 #include "manifest/restore_counts.h"
+#include "part/row_order.h"
 #include "repair/quarantine_restore.h"
 
 namespace waybill {
@@ -50,6 +51,7 @@ class RangeRestore {
     if (backup.descriptor.cluster_id() != context_.node.topology->GetClusterId()) {
       origin_ = RowOrigin::kOtherCluster;
     }
+    const bool has_order_stamps = context_.node.topology->HasFeature(kOrderStampFeature);
     proto::RangeProgress& checkpoint = *context_.response.mutable_range();
     const auto reader = context_.worker.MakeShared<BackupReader>(
         context_.directory, context_.name, std::move(backup.descriptor), hash_range_,
@@ -61,6 +63,10 @@ class RangeRestore {
         return reader->ReadBatch(limits);
       }));
       ReportFileErrors(batch.file_errors);
+      if (has_order_stamps != context_.node.topology->HasFeature(kOrderStampFeature)) {
+        co_return absl::UnavailableError(
+            "the task has started before its node knew of the finalize");
+      }
       CO_RETURN_IF_ERROR(order_.ImportRows(origin_, batch.rows));
       if (!batch.rows.bytes.empty()) CO_RETURN_IF_ERROR(co_await StartWrite(std::move(batch.rows)));
       if (!batch.position) continue;

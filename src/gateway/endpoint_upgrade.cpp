@@ -38,6 +38,9 @@ EndpointResult FinalizeUpgrade(EndpointCall& call) {
     // The appender has been rolled back, and has not registered yet.
     co_return absl::UnavailableError(response.status().message());
   }
+  if (absl::IsFailedPrecondition(response.status())) {
+    co_return MakeErrorResponse(409, GetMessage(response.status()));
+  }
   CO_RETURN_IF_ERROR(response.status());
   auto document = RenderUpgradeStatus(response->topology());
   document["unconfirmed_nodes"] = response->unconfirmed_node_names();

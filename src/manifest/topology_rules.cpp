@@ -17,6 +17,21 @@ bool IsDrained(const Topology& topology, NodeId node_id) {
   return std::ranges::count(topology.GetMessage().drained_node_ids(), node_id) > 0;
 }
 
+// Cluster versions 3 and 4 import the order versions of another cluster differently.
+Status CheckNoRestoreRuns(const ClusterState& state) {
+  for (const auto& [id, operation] : state.GetOperations()) {
+    if (operation.spec().kind() != proto::OPERATION_KIND_RESTORE ||
+        operation.state() != proto::OPERATION_STATE_RUNNING) {
+      continue;
+    }
+    return MakeError(StatusCode::kFailedPrecondition,
+                     "cannot finalize while operation {}, a restore, runs; wait for it, or cancel "
+                     "it and repeat it after the finalize",
+                     id);
+  }
+  return OkStatus();
+}
+
 StatusOr<const proto::Process*> FindNode(const Topology& topology, NodeId node_id) {
   const proto::Process* process = topology.FindProcess(node_id);
   if (process == nullptr) {
@@ -413,6 +428,7 @@ StatusOr<proto::TopologyEffect> PlanTopologyChange(const ClusterState& state,
   }
   if (command.cluster_version() > topology.GetMessage().cluster_version()) {
     RETURN_IF_ERROR(CheckFinalize(topology.GetMessage(), command.cluster_version()));
+    RETURN_IF_ERROR(CheckNoRestoreRuns(state));
     effect.set_cluster_version(command.cluster_version());
   }
   RETURN_IF_ERROR(PlanDrains(topology, command, effect));

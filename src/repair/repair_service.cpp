@@ -333,6 +333,11 @@ Task<Status> RepairService::SalvageEntry(SalvageJob& job) {
   const proto::SalvageRequest& request = job.request;
   CO_ASSIGN_OR_RETURN(const QuarantineEntry entry,
                       co_await context_->store.FindQuarantineEntry(request.entry_id()));
+  // The entries are restored one by one, and a finalize between two would reverse their ties.
+  if (request.should_insert() && request.allows_foreign()) {
+    CO_RETURN_IF_ERROR(
+        AddContext(context_->topology->CheckFeature(kOrderStampFeature), "--allow-foreign"));
+  }
   RestoreOptions options = MakeRestoreOptions(job);
   OrderRestorer order = MakeOrderRestorer(job);
   if (request.should_insert()) options.order = &order;

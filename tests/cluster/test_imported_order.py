@@ -21,12 +21,18 @@ from harness.operations import (
 from harness.retention import save_merged_events
 from harness.single_shard import merge_insert_parts
 from harness.snapshots import (
+    quarantine_parts,
     quarantine_tie_of_large_group,
     recover_cluster,
     restore_snapshot,
     save_snapshot,
 )
-from harness.upgrades import finalize_upgrade, replace_binary, start_previous_release
+from harness.upgrades import (
+    finalize_upgrade,
+    list_outdated_processes,
+    replace_binary,
+    start_previous_release,
+)
 from harness.waiting import wait_until
 
 STATUSES = ["picked_up", "out_for_delivery", "delivered"]
@@ -318,6 +324,26 @@ def test_restore_that_must_move_an_event_asks_for_the_finalize(new_cluster, fore
     finalize_upgrade(cluster)
     run_operation(cluster, "restore", backup_directory)
     assert_order(cluster)
+
+
+def test_finalize_cannot_divide_a_restore_of_another_cluster(new_cluster, tmp_path):
+    cluster = new_cluster
+    with reserve_cluster(tmp_path / "source") as source:
+        start_previous_release(source, "--shards", 1)
+        save_bulk_events(source)
+        run_operation(source, "backup", tmp_path / "backups")
+    start_previous_release(cluster, "--shards", 1)
+    replace_binary(cluster)
+    wait_until(lambda: not list_outdated_processes(cluster), "the registration of every process")
+    quarantine_parts(cluster, list_stored_parts(tmp_path / "backups").values())
+    result = cluster.run_command("quarantine", "restore", "--allow-foreign", expected_exit_code=1)
+    assert "waybill upgrade finalize" in result.stdout + result.stderr
+    with limit_transfers(cluster):
+        operation_id = submit_operation(cluster, "restore", tmp_path / "backups")
+        result = cluster.run_command("upgrade", "finalize", expected_exit_code=1)
+        assert f"operation {operation_id}, a restore" in result.stderr
+    wait_for_operation(cluster, operation_id)
+    finalize_upgrade(cluster)
 
 
 def read_golden_ties(cluster):
