@@ -6,7 +6,7 @@ import time
 
 from harness.api import NDJSON_CONTENT_TYPE
 from harness.events import encode_ndjson, make_batch
-from harness.known_issues import mark_known_issue
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.waiting import wait_until
 
 TIMEOUT_SECONDS = 10
@@ -22,11 +22,12 @@ def test_two_of_four_replicas_serve_after_a_restart_of_all_coordinators(new_clus
     cluster.kill_processes("node-1", name, *coordinator_names)
     cluster.start_processes(*coordinator_names)
     api = cluster.get_api()
-    wait_until(
-        lambda: api.send_request("GET", "/v1/export", consistency="strong").status_code == 200,
-        "a strong read",
-        TIMEOUT_SECONDS,
-    )
+    with expect_known_issue():
+        wait_until(
+            lambda: api.send_request("GET", "/v1/export", consistency="strong").status_code == 200,
+            "a strong read",
+            TIMEOUT_SECONDS,
+        )
 
 
 @mark_known_issue("a stopping node gives its requests 5 s, even if they make progress")
@@ -45,4 +46,5 @@ def test_long_upload_outlasts_the_stop_of_its_node(cluster):
             headers = {"Content-Type": NDJSON_CONTENT_TYPE}
             connection.request("POST", "/v1/events", generate_body(), headers)
             status_code = connection.getresponse().status
-    assert status_code == 200
+    with expect_known_issue():
+        assert status_code == 200

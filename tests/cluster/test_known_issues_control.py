@@ -8,7 +8,7 @@ from harness.etcd import erase_etcd, send_request
 from harness.etcd_delays import delay_etcd_syncs
 from harness.etcd_forks import RELAUNCH_MESSAGE, start_forked_member
 from harness.events import make_batch
-from harness.known_issues import mark_known_issue
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.log_rollback import (
     CONTROL_NAMES,
     roll_back_both_holders,
@@ -23,7 +23,8 @@ def test_no_write_fails_when_every_etcd_sync_starts_to_take_500_ms(cluster, memb
     # Slow syncs cause an election sooner or later, and the pause does so at once.
     with delay_etcd_syncs(cluster, 500_000), cluster.pause_processes(leader_name):
         for _ in range(5):
-            assert api.post_events(make_batch(1)).status_code == 200
+            with expect_known_issue():
+                assert api.post_events(make_batch(1)).status_code == 200
 
 
 @mark_known_issue("the journal of release 1 then looks as if a part file had been deleted")
@@ -45,7 +46,8 @@ def test_recover_succeeds_after_a_power_loss_of_release_1_nodes(new_cluster):
         path.write_bytes(contents)
     erase_etcd(cluster)
     cluster.start_processes(*NODE_NAMES)
-    cluster.run_command("recover")
+    with expect_known_issue():
+        cluster.run_command("recover")
 
 
 @mark_known_issue("the supervisor compares the members' states only once a second")
@@ -57,7 +59,8 @@ def test_forked_etcd_member_answers_no_request(cluster, members, tmp_path):
         assert '"kvs"' not in (send_request(url, "get", "branch") or "")
         return RELAUNCH_MESSAGE in cluster.read_log("etcd-0")
 
-    wait_until(has_stopped, "a new launch plan")
+    with expect_known_issue():
+        wait_until(has_stopped, "a new launch plan")
 
 
 @mark_known_issue("only etcd sees a client's certificate, and checks it only in the handshake")
@@ -68,7 +71,8 @@ def test_connection_of_an_etcd_client_ends_when_its_certificate_expires(new_clus
     expiry_time = issue_expiring_identity(path, directory / "ca-key.pem", 15)
     with connect_to(address, Credentials(directory / "ca.pem", path)) as stream:
         timeout_seconds = expiry_time + 5 - time.time()
-        wait_until(lambda: not is_etcd_answering(stream), "the connection's end", timeout_seconds)
+        with expect_known_issue():
+            wait_until(lambda: not is_etcd_answering(stream), "a disconnection", timeout_seconds)
 
 
 @mark_known_issue("the disks equal those of a cluster that never had the write")
@@ -79,4 +83,5 @@ def test_recover_notices_two_old_copies_after_a_restart_of_all_coordinators(new_
     cluster.kill_processes(*CONTROL_NAMES)
     erase_etcd(cluster)
     cluster.start_processes(*CONTROL_NAMES[3:], *NODE_NAMES)
-    assert cluster.run_command("recover", expected_exit_code=None).returncode == 1
+    with expect_known_issue():
+        assert cluster.run_command("recover", expected_exit_code=None).returncode == 1

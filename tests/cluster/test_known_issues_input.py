@@ -5,7 +5,7 @@ import os
 import subprocess
 
 from harness.api import build_timeline_path, retry_request
-from harness.known_issues import mark_known_issue
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.waiting import wait_until
 
 
@@ -22,7 +22,8 @@ def test_starved_cluster_acknowledges_a_light_load(new_cluster):
             stack.callback(process.kill)
         os.sched_setaffinity(0, cpus)
         flags = "--duration=8", "--timeout=5", "--events-per-second=1000", "--lookups-per-second=1"
-        new_cluster.run_command("bench", *flags)
+        with expect_known_issue():
+            new_cluster.run_command("bench", *flags)
 
 
 @mark_known_issue("they cannot tell the partition from an outage, in which reads must continue")
@@ -36,11 +37,12 @@ def test_replicas_that_are_cut_off_together_refuse_a_revoked_key(isolated_cluste
     with cluster.network.partition_two_way(names, cluster.list_processes().keys() - set(names)):
         retry_request(lambda: admin_api.send_request("POST", f"/v1/keys/{key['id']}/revoke"))
         path = build_timeline_path("a")
-        wait_until(
-            lambda: b"revoked" in api.send_request("GET", path, consistency="stale").body,
-            "a refusal of the key",
-            timeout_seconds=12,
-        )
+        with expect_known_issue():
+            wait_until(
+                lambda: b"revoked" in api.send_request("GET", path, consistency="stale").body,
+                "a refusal of the key",
+                timeout_seconds=12,
+            )
 
 
 @mark_known_issue("it cannot tell the partition from an outage, in which metrics must work")
@@ -56,4 +58,5 @@ def test_isolated_node_refuses_its_metrics_to_a_revoked_key(isolated_cluster):
         retry_request(lambda: admin_api.send_request("POST", f"/v1/keys/{key['id']}/revoke"))
         path = build_timeline_path("a")
         wait_until(lambda: b"revoked" in api.send_request("GET", path).body, "a refusal of reads")
-        assert api.send_request("GET", "/metrics").status_code != 200
+        with expect_known_issue():
+            assert api.send_request("GET", "/metrics").status_code != 200

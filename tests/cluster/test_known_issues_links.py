@@ -4,7 +4,7 @@ import time
 
 from harness.etcd import EtcdMembers
 from harness.events import make_batch
-from harness.known_issues import mark_known_issue
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.network import start_isolated_cluster
 from harness.waiting import wait_until
 
@@ -19,9 +19,10 @@ def test_writes_continue_if_the_etcd_leader_drops_large_packets(tmp_path):
         # The log records of two shards are smaller than a real MTU.
         with cluster.network.drop_packets(matches, "meta length > 300"):
             for _ in range(100):
-                wait_until(
-                    lambda: api.post_events(make_batch(40)).status_code == 200, "a write", 20
-                )
+                with expect_known_issue():
+                    wait_until(
+                        lambda: api.post_events(make_batch(40)).status_code == 200, "a write", 20
+                    )
 
 
 @mark_known_issue("duplicates need a sync that was sent within a second, and do not wait for one")
@@ -38,4 +39,5 @@ def test_resend_is_acknowledged_while_etcd_is_slow(tmp_path):
             )
             for _ in range(3):
                 response = api.post_events(events)
-                assert response.status_code == 200, response.body
+                with expect_known_issue():
+                    assert response.status_code == 200, response.body

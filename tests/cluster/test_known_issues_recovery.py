@@ -2,7 +2,7 @@
 
 from harness.events import make_batch
 from harness.interrupted_recovery import interrupt_recovery
-from harness.known_issues import mark_known_issue
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.operations import (
     add_node_beside,
     list_shard_ids,
@@ -37,7 +37,8 @@ def test_repeated_recover_accepts_a_seeding_replica_that_has_registered(new_clus
     cluster.run_command("recover", "--force", "--timeout", 2, expected_exit_code=1)
     cluster.start_processes(*NODE_NAMES)
     result = cluster.run_command("recover", "--force", "--timeout", 10, expected_exit_code=None)
-    assert result.returncode == 0, result.stderr
+    with expect_known_issue():
+        assert result.returncode == 0, result.stderr
 
 
 @mark_known_issue("a replica counts as current only if it has seen a record that the log lacks")
@@ -47,4 +48,5 @@ def test_forced_recover_of_a_complete_log_trusts_running_replicas(new_cluster):
     cluster.wait_until_healthy()
     cluster.kill_processes("node-2")
     cluster.get_api().save_events(make_batch(100))
-    cluster.run_command("recover", "--force", "--grace", 1, "--timeout", 10)
+    with expect_known_issue():
+        cluster.run_command("recover", "--force", "--grace", 1, "--timeout", 10)

@@ -3,7 +3,7 @@
 from harness.commands import run_waybill, start_waybill
 from harness.etcd import erase_etcd
 from harness.events import make_batch
-from harness.known_issues import mark_known_issue
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.operations import save_bulk_events
 from harness.waiting import wait_until
 from harness.workload import hash_shipment_id
@@ -27,7 +27,8 @@ def test_intact_shard_serves_stale_reads_while_recover_waits_for_another(cluster
     arguments = "recover", "--grace=1", "--allow-absent", "--dir", cluster.directory
     with start_waybill(tmp_path / "recover", *arguments) as command:
         wait_until(lambda: "waiting for every node" in command.read_stderr(), "the wait", 30)
-        run_waybill(*read_arguments)
+        with expect_known_issue():
+            run_waybill(*read_arguments)
 
 
 @mark_known_issue("the first run restarts the nodes, which then cannot show that they are current")
@@ -41,4 +42,5 @@ def test_repeated_recover_does_without_the_same_absent_node(new_cluster, tmp_pat
     arguments = "recover", "--grace=1", "--dir", cluster.directory
     with start_waybill(tmp_path / "recover", *arguments) as command:
         wait_until(lambda: "verifying the parts" in command.read_stderr(), "the survey", 30, 0.001)
-    run_waybill(*arguments, "--timeout=8")
+    with expect_known_issue():
+        run_waybill(*arguments, "--timeout=8")

@@ -1,8 +1,24 @@
-"""The mark of a test that shows one of the README's known issues."""
+"""Expected failures: the tests of docs/known-issues.md."""
+
+import contextlib
 
 import pytest
 
 
+class KnownIssueError(Exception):
+    pass
+
+
 def mark_known_issue(reason):
-    """Any exception but a failed assertion is a fault of the test, and fails the run."""
-    return pytest.mark.xfail(reason=reason, strict=False, raises=AssertionError)
+    """A failure outside expect_known_issue is a fault of the test, and fails the run."""
+    # Not strict, because some of the bugs depend on a race.
+    return pytest.mark.xfail(reason=reason, strict=False, raises=KnownIssueError)
+
+
+@contextlib.contextmanager
+def expect_known_issue():
+    """Enclose the step that shows the bug."""
+    try:
+        yield
+    except AssertionError as error:
+        raise KnownIssueError(error) from error
