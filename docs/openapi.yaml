@@ -541,6 +541,7 @@ paths:
                   finished: {type: boolean}
                   salvaged_events: {$ref: "#/components/schemas/Count"}
                   unconfirmed_events: {$ref: "#/components/schemas/Count"}
+                  other_salvaged_events: {$ref: "#/components/schemas/Count"}
                   failures: {$ref: "#/components/schemas/Strings"}
                   removed_parts: {$ref: "#/components/schemas/Strings"}
         default: {$ref: "#/components/responses/Error"}

@@ -128,13 +128,13 @@ Task<StatusOr<std::vector<ManifestEntry>>> FetchLosses(Router& router, const Top
 // the replicas have inserted all that they can.
 Task<StatusOr<bool>> SalvageCopies(Router& router, const Topology& topology,
                                    const proto::Shard& shard, const std::set<PartId>& lost_ids,
+                                   const std::vector<ManifestEntry>& losses,
                                    const LostEntries& lost, uint64_t job_id, Json& document) {
   proto::SalvageRequest request;
   request.set_job_id(job_id);
   request.set_should_insert(true);
   *request.mutable_hash_range() = shard.hash_range();
   for (const PartId id : lost_ids) ToProto(id, request.add_lost_parts());
-  CO_ASSIGN_OR_RETURN(const auto losses, co_await FetchLosses(router, topology, shard, false));
   // The rows of another loss must not count as salvaged ones of lost_ids.
   for (const ManifestEntry& loss : losses) {
     const auto is_other_loss_in_range = [&](const ManifestEntry& other) {
@@ -184,6 +184,28 @@ Task<StatusOr<bool>> SalvageCopies(Router& router, const Topology& topology,
   document["unconfirmed_events"] = unconfirmed_count;
   document["finished"] = is_finished;
   co_return is_finished && !has_retryable_error;
+}
+
+// Nothing tells apart the rows of losses whose ranges overlap, so a second job inserts those, and
+// sets "other_salvaged_events". Returns as SalvageCopies does.
+Task<StatusOr<bool>> SalvageAllLosses(Router& router, const Topology& topology,
+                                      const proto::Shard& shard, const std::set<PartId>& lost_ids,
+                                      const LostEntries& lost, uint64_t job_id, Json& document) {
+  CO_ASSIGN_OR_RETURN(const auto losses, co_await FetchLosses(router, topology, shard, false));
+  CO_ASSIGN_OR_RETURN(
+      const bool is_salvaged,
+      co_await SalvageCopies(router, topology, shard, lost_ids, losses, lost, job_id, document));
+  std::set<PartId> all_ids = lost_ids;
+  for (const ManifestEntry& loss : losses) all_ids.insert(loss.part.id);
+  if (!is_salvaged || all_ids == lost_ids) co_return is_salvaged;
+  Json other = {{"failures", Json::array()}};
+  CO_ASSIGN_OR_RETURN(
+      const bool is_complete,
+      co_await SalvageCopies(router, topology, shard, all_ids, losses, {}, job_id, other));
+  document["other_salvaged_events"] = other["salvaged_events"];
+  document["finished"] = other["finished"];
+  if (document["failures"].empty()) document["failures"] = other["failures"];
+  co_return is_complete;
 }
 
 // Returns once no replica refuses reads for those parts.
@@ -271,9 +293,9 @@ EndpointResult AcceptLoss(EndpointCall& call) {
         document);
   }
   if (lost.live.empty()) {
-    CO_ASSIGN_OR_RETURN(
-        const bool is_salvaged,
-        co_await SalvageCopies(call.router, *topology, shard, named_ids, lost, job_id, document));
+    CO_ASSIGN_OR_RETURN(const bool is_salvaged,
+                        co_await SalvageAllLosses(call.router, *topology, shard, named_ids, lost,
+                                                  job_id, document));
     if (is_salvaged && !lost.pending.empty()) {
       CO_RETURN_IF_ERROR(co_await ResolvePendingParts(call, *topology, shard, lost));
     }

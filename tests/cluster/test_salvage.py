@@ -4,8 +4,9 @@ from harness.commands import run_waybill_json
 from harness.disk_faults import flip_bit
 from harness.health import get_problems
 from harness.operations import run_operation, save_bulk_events, submit_operation
-from harness.single_shard import NODE_NAMES
+from harness.single_shard import NODE_NAMES, save_merged_part
 from harness.waiting import wait_until
+from test_last_copies import lose_parts
 
 
 def save_damaged_part(cluster):
@@ -74,3 +75,24 @@ def test_interrupted_accept_loss_refuses_reads_until_it_is_repeated(new_cluster)
     assert report["salvaged_events"] + report["lost_events"] == part["events"]
     assert cluster.get_api().count_events() == len(events)
     cluster.wait_until_healthy()
+
+
+def test_part_stays_pending_until_the_rows_of_overlapping_losses_are_salvaged(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    earlier_events, [path, _, _] = save_merged_part(cluster)
+    contents = path.read_bytes()
+    lose_parts(cluster, NODE_NAMES)
+    cluster.run_command("accept-loss", "--shard=1", "--yes")
+    (path.parents[1] / "quarantine" / f"{path.stem}-{0:016x}.data").write_bytes(contents)
+    _, [path, _, _] = save_merged_part(cluster)
+    lose_parts(cluster, NODE_NAMES)
+    body = {"shard": 1, "parts": [path.stem], "confirm": True, "job": f"{1:016x}"}
+
+    def is_finished():
+        return (
+            cluster.get_api().run_query("/v1/parts/accept-loss", body).parse_json(200)["finished"]
+        )
+
+    wait_until(is_finished, "the end of the salvage")
+    assert cluster.get_api().count_events() == len(earlier_events)

@@ -46,7 +46,7 @@ StatusOr<Json> FetchPlan(const AcceptLossOptions& options, const Json& part_ids)
   return FetchJsonObject(options.connection, MakeJsonRequest(kLossTarget, body));
 }
 
-// Nothing tells apart the rows of losses whose ranges overlap, so they are counted separately.
+// A node of release 3 leaves the rows of losses whose ranges overlap to a second job.
 Status SalvageAllLosses(const AcceptLossOptions& options, Json& report) {
   ASSIGN_OR_RETURN(const Json plan, FetchPlan(options, Json::array()));
   ASSIGN_OR_RETURN(const Json result,
@@ -106,7 +106,8 @@ Status RunAcceptLoss(const AcceptLossOptions& options, OutputFormat format) {
   for (const Json& part : parts) part_ids.push_back(FormatCell(part, "id"));
   StatusOr<Json> report = RunTask(RemoveAndSalvageParts, options, part_ids);
   Status status = report.status();
-  if (status.ok() && !GetArray(plan, "removed_parts").empty()) {
+  if (status.ok() && !GetArray(plan, "removed_parts").empty() &&
+      !report->contains("other_salvaged_events")) {
     status = SalvageAllLosses(options, *report);
   }
   RETURN_IF_ERROR(AddContext(status, "repeat the command, without part ids"));
