@@ -10,4 +10,5 @@ whose flushes take 15 ms and delay its other requests.
 | `test_restart_under_load` | The verification by `bench` progressed, but exceeded a wait of 120 s. |
 
 Their move to a tmpfs was reverted: an independent model tester found it less strict, because no kill then lands in a sync.
-Only two tests of large quarantines and [one of the election timeout](bug-election-timeout-test.md) use the `tmpfs` fixture.
+Two tests of large quarantines and [one of the election timeout](bug-election-timeout-test.md) ran in a tmpfs for a
+while longer. That hides a dependence on the disk instead of removing it, so the fixture is gone.

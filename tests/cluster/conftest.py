@@ -8,7 +8,7 @@ pytest.register_assert_rewrite("harness")
 
 from harness import scheduling  # noqa: E402
 from harness.cluster import reserve_cluster  # noqa: E402
-from harness.commands import BINARY_PATH, run_tool  # noqa: E402
+from harness.commands import BINARY_PATH  # noqa: E402
 from harness.etcd import EtcdMembers  # noqa: E402
 from harness.mount_namespace import enter_mount_namespace  # noqa: E402
 from harness.network import start_isolated_cluster  # noqa: E402
@@ -82,20 +82,6 @@ def base_port():
     """The first port of a reserved range."""
     with reserve_ports() as port:
         yield port
-
-
-@pytest.fixture
-def tmpfs(tmp_path):
-    """With root, keeps tmp_path in memory. It must precede the fixtures that use tmp_path.
-
-    For tests with much disk traffic whose results do not depend on durability.
-    """
-    if os.geteuid() != 0:
-        yield
-        return
-    run_tool("mount", "-t", "tmpfs", "-o", "mode=700", "tmpfs", tmp_path)
-    yield
-    run_tool("umount", "--lazy", tmp_path)
 
 
 @pytest.fixture

@@ -32,7 +32,6 @@ def list_election_timeouts(cluster):
     return [int(text) for text in re.findall(r"--election-timeout=(\d+)", command_lines)]
 
 
-@pytest.mark.usefixtures("tmpfs")
 def test_slow_syncs_lengthen_the_election_timeout_while_they_last(cluster, members):
     with record_load(cluster) as load:
         leader_name = members.find_leader()

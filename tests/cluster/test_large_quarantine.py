@@ -1,13 +1,10 @@
 """A quarantine whose list exceeds the largest message between nodes."""
 
-import pytest
-
 from harness.single_shard import list_entries
 
 ENTRY_COUNT = 45_000
 
 
-@pytest.mark.usefixtures("tmpfs")
 def test_list_works_beyond_the_frame_limit(new_cluster):
     new_cluster.bring_up("--shards", 1)
     directory = new_cluster.get_data_directory("node-0") / "quarantine"

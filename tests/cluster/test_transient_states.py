@@ -3,8 +3,6 @@
 import contextlib
 import time
 
-import pytest
-
 from harness.commands import start_waybill
 from harness.events import make_batch
 from harness.failing_io import FailingIo
@@ -35,7 +33,6 @@ def test_commands_after_two_nodes_swap_their_addresses(cluster, tmp_path):
         cluster.run_command("verify")
 
 
-@pytest.mark.usefixtures("tmpfs")
 def test_verify_waits_for_a_quarantine_backlog(new_cluster, tmp_path):
     cluster, failing_io = new_cluster, FailingIo(tmp_path / "rule")
     cluster.bring_up("--shards=2", environment=failing_io.environment)

@@ -253,9 +253,10 @@ TEST_F(EtcdLogTest, FailsWithoutAQuorumAndRecovers) {
 
   cluster_.StartMember(1);
   ASSERT_TRUE(loop_.RunTask(WaitForLeader()));
-  const AppendResult settled = SendAppend(MakeAppend());
-  EXPECT_EQ(settled.head.index, 4);
-  head_ = settled.head;
+  const StatusOr<AppendResult> settled = loop_.RunTask(log_.Append(MakeAppend()));
+  ASSERT_TRUE(settled.ok()) << settled.status();
+  EXPECT_EQ(settled->head.index, 4);
+  head_ = settled->head;
   ExpectRecordsFrom(1);
 }
 
