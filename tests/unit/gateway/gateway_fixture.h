@@ -42,6 +42,9 @@ class GatewayTest : public testing::Test {
     }
     topology_ = std::make_shared<Topology>(message);
     rpc_.SetCluster(kClusterId, kMinServedClusterVersion);
+    proto::RegisterResponse registration;
+    registration.set_median_wall_time_us(runtime_.clock.GetWallTimeUs());
+    coordinators_.GetClusterClock().ApplyResponse(registration, runtime_.clock.GetTime());
     WAYBILL_CHECK(gateway_.Listen("gateway:80").ok());
     client_.emplace(world_, client_process_, "gateway:80");
   }
