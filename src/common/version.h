@@ -68,36 +68,14 @@ struct FormatVersions {
   MetadataFormat metadata;
 };
 
-// A behaviour or a protocol on which the binaries of two cluster versions would disagree.
+// A behaviour or a protocol on which the binaries of two cluster versions would disagree. Each
+// is defined beside its use, and is deleted once kMinServedClusterVersion reaches first_version.
 struct Feature {
   std::string_view name;  // The subject of the error that refuses it.
   ClusterVersion first_version;
 
   constexpr bool IsEnabledIn(ClusterVersion version) const { return version >= first_version; }
 };
-
-inline constexpr Feature kAcceptedLossFeature{"accepting the loss of a part", 2};
-inline constexpr Feature kChainedCommitFeature{"chaining commits", 2};
-inline constexpr Feature kCommitOrderFeature{"ordering by commit", 2};
-inline constexpr Feature kFieldMatchingFeature{"this query", 2};
-inline constexpr Feature kMarkedCsvFeature{"ingesting the CSV output of waybill", 2};
-inline constexpr Feature kNarrowRolesFeature{"this key role", 2};
-inline constexpr Feature kRestoreDetailsFeature{"logging the details of a restore", 2};
-inline constexpr Feature kWriterReturnFeature{"returning the writer role", 2};
-
-// Older releases refuse a cursor with a token.
-inline constexpr Feature kCursorTokenFeature{"a cursor with a token", 3};
-// An older replica ignores Condition::extra_condition.
-inline constexpr Feature kExtraTimeFieldFeature{
-    "a condition on an extra field that is named like event_time", 3};
-// Release 2 ignores its fields in records and stored topologies. Cluster version 1 gets none.
-inline constexpr Feature kLogConfirmationFeature{"confirming the log", 2};
-inline constexpr Feature kRetentionChecksFeature{"checking a retention change", 3};
-// An older coordinator drops the revision when it changes a setting.
-inline constexpr Feature kSettingsRevisionFeature{"the revision of the settings", 3};
-inline constexpr Feature kStrongFallbackFeature{"a strong read with a fallback", 3};
-// A seed of an older release may be promoted without telling a peer.
-inline constexpr Feature kUnseededPeerFeature{"agreeing without a seeding replica", 3};
 
 std::string_view GetBinaryVersion();
 // The highest cluster version of a binary is its major version, except that release 1 is 0.1.0.

@@ -238,10 +238,7 @@ class QueryBodyReader {
       if (condition.has_lower()) *time_condition.mutable_lower() = std::move(lower);
       if (condition.has_upper()) *time_condition.mutable_upper() = std::move(upper);
     }
-    if (!parse_status.ok()) {
-      if (!call_.router.GetTopology()->HasFeature(kExtraTimeFieldFeature)) return parse_status;
-      body_.time_errors[condition.field()] = parse_status;
-    }
+    if (!parse_status.ok()) body_.time_errors[condition.field()] = parse_status;
     *time_condition.mutable_extra_condition() = std::move(condition);
     condition = std::move(time_condition);
     return OkStatus();

@@ -5,13 +5,9 @@
 #include <vector>
 
 #include "common/ids.h"
-#include "common/version.h"
 #include "proto/manifest.pb.h"
 
 namespace waybill {
-
-// Older releases refuse a token with a history id.
-inline constexpr Feature kTokenHistoryFeature{"a token with a history id", 3};
 
 // The recent runs of the log's appenders, as a current coordinator has listed them. After a restore
 // of etcd the log reuses indexes, and only the history id tells a lost record from its successor.

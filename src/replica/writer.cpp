@@ -189,18 +189,15 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
       shard != nullptr && response.inserted_count() == 0) {
     response.set_holder_digest(ComputeHolderDigest(*context_.topology, *shard));
   }
-  response.set_version(state_.GetVersion());
-  if (context_.topology->HasFeature(kTokenHistoryFeature)) {
-    const auto token =
-        context_.log_history.FindTokenPosition(response.version(), state_.GetPosition());
-    if (!token) {
-      co_return MakeError(StatusCode::kUnavailable,
-                          "the writer of shard {} has no log position for version {:#x} yet",
-                          state_.GetShardId(), response.version());
-    }
-    response.set_version(token->index());
-    response.set_history_id(token->history_id());
+  const auto token =
+      context_.log_history.FindTokenPosition(state_.GetVersion(), state_.GetPosition());
+  if (!token) {
+    co_return MakeError(StatusCode::kUnavailable,
+                        "the writer of shard {} has no log position for version {:#x} yet",
+                        state_.GetShardId(), state_.GetVersion());
   }
+  response.set_version(token->index());
+  response.set_history_id(token->history_id());
   response.set_writer_node_id(context_.node_id);
   co_return response;
 }

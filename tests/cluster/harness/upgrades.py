@@ -6,17 +6,13 @@ from typing import Any
 from harness.cluster import Cluster
 from harness.commands import BINARY_PATH
 from harness.operations import count_replicas, list_shard_ids, submit_operation
-from harness.releases import get_previous_binary, get_release_binary
+from harness.releases import get_previous_binary
 from harness.waiting import wait_until
 
 
 def start_previous_release(cluster: Cluster, *flags: object) -> None:
     """Create the cluster at PREVIOUS_VERSION. flags go to `local up`."""
     cluster.bring_up("--binary", get_previous_binary(), *flags)
-
-
-def start_release_cluster(cluster: Cluster, cluster_version: int, *flags: object) -> None:
-    cluster.bring_up("--binary", get_release_binary(cluster_version), *flags)
 
 
 def replace_binary(cluster: Cluster, binary_path: Path = BINARY_PATH) -> None:
