@@ -174,6 +174,18 @@ def test_write_with_unknown_outcome():
 
 
 @pytest.mark.parametrize(
+    ("cursor_format", "expected_rules"), [("e1", set()), ("e2", {"unstable_tie_order"})]
+)
+def test_export_of_cluster_version_4_has_the_timeline_order(cursor_format, expected_rules):
+    events = [FIRST, SECOND_TIE, SECOND, OTHER]
+    export = make_read("export", 30, events)
+    export.exchanges[0].cursor_format = cursor_format
+    timeline = make_read("timeline", 31, [FIRST, SECOND, SECOND_TIE])
+    write = make_write(20, [SECOND_TIE], "v3")
+    assert find_rules(write, export, timeline, final_events=events) == expected_rules
+
+
+@pytest.mark.parametrize(
     ("read", "expected_rule"),
     [
         (make_read("timeline", 30, [SECOND_TIE, SECOND, FIRST], order="desc"), None),

@@ -64,7 +64,7 @@ class HistoryChecker:
         self.final_events = set(history.final_read.events)
         self.violations = []
         self.tie_orders = set()  # Pairs of events with one shipment and time, in ascending order.
-        self.export_tie_orders = set()  # An export orders ties by hash, not by commit.
+        self.export_tie_orders = set()  # Before cluster version 4, an export orders ties by hash.
         self.facts = collections.defaultdict(EventFacts)
         self.collect_facts()
         self.events_by_time = sorted(self.facts, key=lambda event: event.event_time)
@@ -230,7 +230,8 @@ class HistoryChecker:
                 return
 
     def check_tie_order(self, read, first_event, second_event):
-        pairs = self.export_tie_orders if read.kind == "export" else self.tie_orders
+        has_hash_order = read.kind == "export" and read.exchanges[0].cursor_format != "e2"
+        pairs = self.export_tie_orders if has_hash_order else self.tie_orders
         pairs.add((first_event, second_event))
         if first_event != second_event and (second_event, first_event) in pairs:
             message = f"{describe_read(read)} swapped {first_event.text} and {second_event.text}"

@@ -29,6 +29,7 @@ class Exchange:
     body: dict = dataclasses.field(default_factory=dict)  # Without the events of a read.
     retry_after: str | None = None
     transport_error: str | None = None
+    cursor_format: str | None = None  # Of an export.
 
 
 @dataclasses.dataclass

@@ -52,6 +52,7 @@ class RecordingClient:
             method = "GET" if body is None else "POST"
             connection.request(method, target, body, api.build_headers(headers))
             response = connection.getresponse()
+            exchange.cursor_format = response.headers["Waybill-Cursor-Format"]
             while chunk := response.read1(1 << 20):
                 chunks.append(chunk)
             if response.length:  # read1 does not report a body shorter than its Content-Length.
