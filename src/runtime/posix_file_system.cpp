@@ -20,6 +20,7 @@
 
 #include "common/bytes.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/file_lease.h"
 #include "runtime/pending_disk_calls.h"
 #include "runtime/read_priority.h"
 #include "runtime/slow_reads.h"
@@ -73,14 +74,6 @@ StatusOr<FileDescriptor> OpenDescriptor(const std::string& path, int flags) {
   return FileDescriptor(number);
 }
 
-// Takes a lease of lease_type and releases it. Sets errno on failure.
-bool TryLease(const FileDescriptor& descriptor, int lease_type) {
-  const int number = descriptor.Get();
-  // An open during the lease raises this signal, which is ignored by default, instead of SIGIO.
-  return fcntl(number, F_SETSIG, SIGURG) == 0 && fcntl(number, F_SETLEASE, lease_type) == 0 &&
-         fcntl(number, F_SETLEASE, F_UNLCK) == 0;
-}
-
 class BufferedFile : public File {
  public:
   BufferedFile(FileDescriptor descriptor, std::string path)
@@ -128,7 +121,7 @@ class BufferedFile : public File {
     return MakeSystemError("lock", path_);
   }
 
-  bool HasWriter() const override { return !TryLease(descriptor_, F_RDLCK) && errno == EAGAIN; }
+  bool HasWriter() const override { return IsOpenForWriting(descriptor_); }
 
   int GetDescriptor() const override { return descriptor_.Get(); }
   std::string_view GetPath() const override { return path_; }
@@ -284,9 +277,6 @@ class PosixUnlinkedFile final : public UnlinkedFile {
   const FileDescriptor descriptor_;
   uint64_t size_;
 };
-
-// Linux grants a write lease only on a file's sole open description.
-bool IsOnlyOpener(const FileDescriptor& descriptor) { return TryLease(descriptor, F_WRLCK); }
 
 struct PosixDirectoryLock final : DirectoryLock {
   explicit PosixDirectoryLock(FileDescriptor directory) : directory(std::move(directory)) {}

@@ -204,3 +204,16 @@ def test_ingest_fails_on_a_growing_csv_file_with_a_large_unwritten_range(tmp_pat
         with serve_responses(update_modification_time) as url:
             flags = "--on-invalid=report", "--batch-size=1", "--concurrency=1", "--endpoint", url
             run_waybill("ingest", path, *flags, expected_exit_code=1)
+
+
+def test_unterminated_row_of_a_stalled_writer_is_not_sent(shared_cluster, api, tmp_path):
+    path, shipment_id = tmp_path / "events.csv", make_shipment_id()
+    with path.open("w") as writer:
+        writer.write(f"shipment_id,event_time,city\n{shipment_id},1772716680000,Bo")
+        writer.flush()
+        result = shared_cluster.run_command("ingest", path, expected_exit_code=1)
+        assert "open for writing" in result.stderr
+        writer.write("nn")
+    shared_cluster.run_command("ingest", path)
+    events = [event for event in api.export_events() if event["shipment_id"] == shipment_id]
+    assert [event["city"] for event in events] == ["Bonn"]

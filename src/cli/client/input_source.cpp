@@ -13,6 +13,7 @@
 
 #include "cli/client/input_spool.h"
 #include "cli/system.h"
+#include "runtime/file_lease.h"
 
 namespace waybill {
 namespace {
@@ -61,7 +62,11 @@ class FileSource final : public InputSource {
   // RFC 4180 makes the last line end optional, so only a further write shows a truncated row.
   Status CheckUnterminatedRow() const override {
     WaitForChangeAge(status_, absl::Seconds(1));
-    return CheckUnchanged();
+    RETURN_IF_ERROR(CheckUnchanged());
+    if (!IsOpenForWriting(file_)) return OkStatus();
+    return absl::AbortedError(
+        "the last row has no line end, and the file is open for writing, so this row may be "
+        "truncated; ingest it again once its writer has closed it");
   }
 
  private:
