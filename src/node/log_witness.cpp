@@ -4,6 +4,7 @@
 #include <limits>
 #include <set>
 
+#include "manifest/cluster_state.h"
 #include "storage/file_operations.h"
 #include "storage/layout.h"
 #include "storage/store_recovery.h"
@@ -66,7 +67,10 @@ Task<> LogWitness::ReportSuspicions(CoordinatorClient& coordinators) {
   const Status read_status = co_await RunOnWorker(
       runtime_.workers, Lane::kMetadata,
       [&file_system, path] { return ReadFileContents(file_system, path).status(); });
-  if (!absl::IsNotFound(read_status)) ++suspicion_count_;
+  // An unreadable marker counts, unless the cluster version has none.
+  if (!absl::IsNotFound(read_status) && context_->topology->HasFeature(kUndecidedPartsFeature)) {
+    ++suspicion_count_;
+  }
   if (suspicion_count_ == 0) context_->min_trusted_index = 0;
   while (true) {
     while (reported_suspicion_count_ == suspicion_count_ || is_changing_marker_) {
@@ -156,14 +160,13 @@ Task<Status> LogWitness::StorePosition(proto::LogPosition position, LogIndex top
 
 Task<StatusOr<proto::LogEvidence>> LogWitness::HandleRequest(proto::LogEvidenceRequest request) {
   if (request.should_suspect_log()) CO_RETURN_IF_ERROR(co_await SuspectLog());
-  CO_ASSIGN_OR_RETURN(proto::LogEvidence evidence,
-                      co_await CollectEvidence(request.should_describe_parts()));
+  CO_ASSIGN_OR_RETURN(proto::LogEvidence evidence, co_await CollectEvidence());
   evidence.set_is_log_suspect(request.should_suspect_log() &&
                               reported_suspicion_count_ != suspicion_count_);
   co_return evidence;
 }
 
-Task<StatusOr<proto::LogEvidence>> LogWitness::CollectEvidence(bool should_describe_parts) {
+Task<StatusOr<proto::LogEvidence>> LogWitness::CollectEvidence() {
   if (context_ != nullptr) {
     proto::LogEvidence evidence = CollectLiveEvidence();
     for (const auto& [id, run] : ended_runs_) *evidence.add_ended_runs() = run;
@@ -188,15 +191,6 @@ Task<StatusOr<proto::LogEvidence>> LogWitness::CollectEvidence(bool should_descr
     for (const PartId id : journal.retired_parts) part_ids.erase(id);
   }
   for (const PartId id : part_ids) ToProto(id, evidence.add_undecided_part_ids());
-  if (!should_describe_parts || part_ids.empty()) co_return evidence;
-
-  auto describe_parts = [&file_system = runtime_.file_system, path = data_directory_, part_ids] {
-    return DescribeStoredParts(file_system, path, part_ids);
-  };
-  CO_ASSIGN_OR_RETURN(
-      const std::vector<PartInfo> parts,
-      co_await RunOnWorker(runtime_.workers, Lane::kScan, std::move(describe_parts)));
-  for (const PartInfo& part : parts) ToProto(MakeEntry(part), evidence.add_undecided_parts());
   co_return evidence;
 }
 

@@ -34,7 +34,7 @@ class LogWitness {
 
  private:
   Task<StatusOr<proto::LogEvidence>> HandleRequest(proto::LogEvidenceRequest request);
-  Task<StatusOr<proto::LogEvidence>> CollectEvidence(bool should_describe_parts);
+  Task<StatusOr<proto::LogEvidence>> CollectEvidence();
   Task<Status> SuspectLog();
   Task<> WriteMarker(Future<Status> result);
   // Has a coordinator make the node's shards unconfirmed after each call of SuspectLog, also one of

@@ -318,26 +318,6 @@ Status RemoveStagedFiles(FileSystem& file_system, const std::string& directory,
   return OkStatus();
 }
 
-// Calls visit_file with the id and the path of each part file.
-Status VisitStoredParts(FileSystem& file_system, const std::string& data_directory,
-                        absl::FunctionRef<void(PartId, const std::string&)> visit_file,
-                        absl::FunctionRef<void(const SegmentRecord&)> visit_record) {
-  for (const std::string_view name : {kPartsDirectoryName, kSegmentsDirectoryName}) {
-    const std::string directory = JoinPath(data_directory, name);
-    ASSIGN_OR_RETURN(const auto entries, file_system.ListDirectoryWithErrors(directory));
-    for (const DirectoryEntry& entry : entries) {
-      const std::string path = JoinPath(directory, entry.name);
-      if (const auto id = ParseAnyPartFileName(entry.name)) visit_file(*id, path);
-      const auto generation = ParseSegmentFileName(entry.name);
-      if (!generation || IsSkippedSegment(file_system, directory, entries, entry.name)) continue;
-      ASSIGN_OR_RETURN(const std::string bytes, ReadSegmentFile(file_system, path));
-      ASSIGN_OR_RETURN(const auto records, ScanSegment(bytes, *generation));
-      for (const SegmentRecord& record : records) visit_record(record);
-    }
-  }
-  return OkStatus();
-}
-
 }  // namespace
 
 StatusOr<RecoveredStore> RecoverStore(FileSystem& file_system, const std::string& data_directory,
@@ -369,31 +349,20 @@ StatusOr<RecoveredStore> RecoverStore(FileSystem& file_system, const std::string
 StatusOr<std::set<PartId>> ListStoredPartIds(FileSystem& file_system,
                                              const std::string& data_directory) {
   std::set<PartId> ids;
-  RETURN_IF_ERROR(VisitStoredParts(
-      file_system, data_directory, [&](PartId id, const std::string& /*path*/) { ids.insert(id); },
-      [&](const SegmentRecord& record) { ids.insert(record.part_id); }));
+  for (const std::string_view name : {kPartsDirectoryName, kSegmentsDirectoryName}) {
+    const std::string directory = JoinPath(data_directory, name);
+    ASSIGN_OR_RETURN(const auto entries, file_system.ListDirectoryWithErrors(directory));
+    for (const DirectoryEntry& entry : entries) {
+      const std::string path = JoinPath(directory, entry.name);
+      if (const auto id = ParseAnyPartFileName(entry.name)) ids.insert(*id);
+      const auto generation = ParseSegmentFileName(entry.name);
+      if (!generation || IsSkippedSegment(file_system, directory, entries, entry.name)) continue;
+      ASSIGN_OR_RETURN(const std::string bytes, ReadSegmentFile(file_system, path));
+      ASSIGN_OR_RETURN(const auto records, ScanSegment(bytes, *generation));
+      for (const SegmentRecord& record : records) ids.insert(record.part_id);
+    }
+  }
   return ids;
-}
-
-StatusOr<std::vector<PartInfo>> DescribeStoredParts(FileSystem& file_system,
-                                                    const std::string& data_directory,
-                                                    std::set<PartId> ids) {
-  std::vector<PartInfo> parts;
-  const auto add_part = [&](PartId id, const PartInfo& part) {
-    if (part.id == id && ids.erase(id) > 0) parts.push_back(part);
-  };
-  const auto describe_file = [&](PartId id, const std::string& path) {
-    if (!ids.contains(id)) return;
-    const auto description = Part::DescribeFile(file_system, path);
-    if (description.ok()) add_part(id, description->info);
-  };
-  const auto describe_record = [&](const SegmentRecord& record) {
-    if (!record.is_intact || !ids.contains(record.part_id)) return;
-    const auto part = Part::OpenFromMemory(std::string(record.payload));
-    if (part.ok()) add_part(record.part_id, (*part)->GetInfo());
-  };
-  RETURN_IF_ERROR(VisitStoredParts(file_system, data_directory, describe_file, describe_record));
-  return parts;
 }
 
 }  // namespace waybill

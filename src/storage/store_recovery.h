@@ -59,10 +59,5 @@ StatusOr<RecoveredStore> RecoverStore(FileSystem& file_system, const std::string
 // The ids of the part files and of the segments' records. Changes nothing. Blocks.
 StatusOr<std::set<PartId>> ListStoredPartIds(FileSystem& file_system,
                                              const std::string& data_directory);
-// Describes those of ids that have an intact segment record, or a file with an intact footer.
-// Changes nothing. Blocks.
-StatusOr<std::vector<PartInfo>> DescribeStoredParts(FileSystem& file_system,
-                                                    const std::string& data_directory,
-                                                    std::set<PartId> ids);
 
 }  // namespace waybill
