@@ -4,8 +4,7 @@
 
 **A wrong fix.** One failure was in the wait for the normal timeout, which a launcher rightly withholds while commits take over
 50 ms. The test was made to end as an expected failure then, against the advice of independent model testers. It could
-no longer fail for a missing reset on a slow machine, and the outage stayed unexplained. Its strict wait is back. It keeps its
-tmpfs, so that only the injected delay slows the syncs.
+no longer fail for a missing reset on a slow machine, and the outage stayed unexplained. Its strict wait is back.
 
 **Reproduction.** Three copies of the test on two CPUs of a machine with a load average near 140: 9 of 15 runs had no growth or no
 service within 40 s. The original failure left no log, so it is only likely to have had these causes.

@@ -7,6 +7,7 @@ import pytest
 from harness.etcd import EtcdMembers
 from harness.events import assert_stored_once, make_batch
 from harness.recorded_load import record_load
+from harness.upgrades import replace_binary, start_previous_release
 from harness.waiting import wait_until
 
 PROOF_MESSAGE = "the log lacks nothing acknowledged"
@@ -113,7 +114,7 @@ def test_old_disk_needs_a_remedy(cluster, members, remedy):
     assert_cluster_stores(cluster, events)
 
 
-def test_two_members_resume_without_commits_that_no_position_shows(cluster, members):
+def restart_without_unwitnessed_commits(cluster, members):
     """Every node loses the end of its journal, as in a power loss, and keeps the synced parts."""
     node_names = list(cluster.list_processes("node"))
     cluster.run_command("local", "stop", *node_names)
@@ -131,6 +132,23 @@ def test_two_members_resume_without_commits_that_no_position_shows(cluster, memb
         path.write_bytes(contents)
 
     cluster.start_processes("etcd-1", "etcd-2", "coordinator-1", "coordinator-2", *node_names)
+    return events
+
+
+def test_positions_alone_are_no_proof_before_finalize(new_cluster):
+    cluster = new_cluster
+    start_previous_release(cluster, "--shards", 2)
+    replace_binary(cluster)
+    members = EtcdMembers(cluster)
+    events = restart_without_unwitnessed_commits(cluster, members)
+    wait_for_remedy(cluster, "may have acknowledged before it restarted")
+    assert members.is_launcher("etcd-1") and members.is_launcher("etcd-2")
+    cluster.bring_up()
+    assert_cluster_stores(cluster, events)
+
+
+def test_two_members_resume_without_commits_that_no_position_shows(cluster, members):
+    events = restart_without_unwitnessed_commits(cluster, members)
     api = cluster.get_api()
     wait_until(api.is_ready, "the readiness of a node")
     assert_stored_once(api.export_events(), events)
