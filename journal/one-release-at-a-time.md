@@ -55,8 +55,13 @@ and a finalize request that names its target, because a release 3 node would cho
   request, the coordinator decides, and a refusal that names nobody is retried.
 - `test_upgrades_and_rollbacks_during_maintenance` forbade any new quarantine entry during minutes of
   load, but a stall causes a takeover, which rightly leaves an uncommitted part. It now requires that
-  reason and a logged takeover for each entry. `GracefulStopTest` asserts in the simulator, where no
-  stall is left to chance, that a restart quarantines nothing.
+  reason and a logged takeover for each entry. A model reviewer found that too weak, because a
+  graceful handover logs a takeover too. Near a restart, the test also requires a logged stall.
+
+## A defect that repetition found
+
+In 2 of 13 runs on two loaded CPUs, `local up` named the reason for which etcd had waited at its
+start instead of the next step: the coordinator replaced every status error with that reason.
 
 ## Fixtures
 

@@ -19,16 +19,15 @@ from harness.events import make_batch
 from harness.operations import forget_node
 from harness.recorded_load import record_load
 from harness.releases import (
-    CURRENT_PART_FORMAT,
     CURRENT_VERSION,
-    PREVIOUS_PART_FORMAT,
     PREVIOUS_VERSION,
     get_previous_binary,
 )
 from harness.upgrades import (
     finalize_upgrade,
+    has_current_metadata,
     list_outdated_processes,
-    list_part_formats,
+    read_metadata_formats,
     replace_binary,
     restart_processes,
     start_previous_release,
@@ -61,15 +60,6 @@ def wait_for_refusal(cluster, name):
     """Wait for the exit of a process, and return its last log line."""
     wait_until(lambda: name not in cluster.get_pids(), f"the exit of {name}")
     return cluster.read_log(name).splitlines()[-1]
-
-
-def read_metadata_formats(path):
-    """Return the format of each metadata record in a file."""
-    data, formats = path.read_bytes(), []
-    while len(data) >= 16 and (format_version := int.from_bytes(data[4:8], "little")):
-        formats.append(format_version)
-        data = data[24 + int.from_bytes(data[8:16], "little") :]
-    return formats
 
 
 def test_finalize_of_an_old_cluster_names_every_process(new_cluster):
@@ -176,7 +166,7 @@ def test_crash_during_finalize_leaves_it_done_or_not_done(cluster, tmp_path, see
         delay_seconds = random.Random(seed).uniform(0.02, 0.04)
         versions = {PREVIOUS_VERSION}
         while versions == {PREVIOUS_VERSION}:
-            assert list_part_formats(cluster) == {PREVIOUS_PART_FORMAT}
+            assert not has_current_metadata(cluster)
             pids = cluster.get_pids()
             with start_finalize(cluster, tmp_path / "finalize"):
                 time.sleep(delay_seconds)
@@ -188,7 +178,7 @@ def test_crash_during_finalize_leaves_it_done_or_not_done(cluster, tmp_path, see
             load.add_note(f"cluster versions {versions} after a crash at {delay_seconds:.3f} s")
             delay_seconds *= 2
         assert versions == {CURRENT_VERSION}
-        wait_until(lambda: CURRENT_PART_FORMAT in list_part_formats(cluster), "the new format")
+        wait_until(lambda: has_current_metadata(cluster), "the new format")
 
 
 def get_node_version(cluster, name):

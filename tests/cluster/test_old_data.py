@@ -32,6 +32,7 @@ from harness.releases import (
 )
 from harness.upgrades import (
     finalize_upgrade,
+    has_current_metadata,
     list_outdated_processes,
     list_part_formats,
     replace_binary,
@@ -217,5 +218,6 @@ def test_restoring_a_new_backup_keeps_a_rollback_possible(cluster, tmp_path):
         assert target.get_api().count_events() == 0
         run_operation(target, "restore", copy_golden_backup(PREVIOUS_VERSION, tmp_path / "old"))
         assert list_part_formats(target) == {PREVIOUS_PART_FORMAT}
+        assert not has_current_metadata(target)
         replace_binary(target, get_previous_binary())
         assert_holds_golden_events(target)

@@ -6,8 +6,11 @@ from harness.mixed_version_faults import MixedVersionFaultInjector
 from harness.network import start_isolated_cluster
 from harness.random_faults import FaultInjector, OperationFaultInjector
 from harness.recorded_load import record_load
-from harness.releases import PREVIOUS_PART_FORMAT, get_previous_binary
-from harness.upgrades import finalize_upgrade, list_part_formats
+from harness.releases import get_previous_binary
+from harness.upgrades import (
+    finalize_upgrade,
+    has_current_metadata,
+)
 
 pytestmark = pytest.mark.soak
 
@@ -40,6 +43,6 @@ def test_random_faults_with_mixed_versions(tmp_path, seed, pytestconfig):
         injector = MixedVersionFaultInjector(load, seed, snapshot_directory, old_binary)
         injector.upgrade_processes(sorted(injector.roles)[::2])
         injector.inject_faults(pytestconfig.getoption("--fault-duration"))
-        assert list_part_formats(cluster) == {PREVIOUS_PART_FORMAT}
+        assert not has_current_metadata(cluster)
         injector.upgrade_processes(injector.roles)
         finalize_upgrade(cluster)

@@ -12,9 +12,7 @@ from harness.operations import limit_transfers, wait_for_operation
 from harness.power_loss import find_skip_reason, mount_disks
 from harness.recorded_load import record_load
 from harness.releases import (
-    CURRENT_PART_FORMAT,
     CURRENT_VERSION,
-    PREVIOUS_PART_FORMAT,
     get_previous_binary,
 )
 from harness.retention import DAY, get_cutoff, make_aged_events
@@ -25,8 +23,8 @@ from harness.scenarios import (
 )
 from harness.upgrades import (
     finalize_upgrade,
+    has_current_metadata,
     list_outdated_processes,
-    list_part_formats,
     replace_binary,
     restart_processes,
     run_rolling_restart,
@@ -36,8 +34,10 @@ from harness.upgrades import (
 from harness.waiting import wait_until
 
 RETENTION_DAYS = 20_000  # The recorded load's events are younger.
-# From a takeover until every replica has quarantined the parts that lost to it.
-MAX_QUARANTINE_DELAY = datetime.timedelta(seconds=5)
+# The most time between a quarantine entry and the log records of its cause.
+CAUSE_WINDOW = datetime.timedelta(seconds=5)
+RESTART_MESSAGES = {"stopping on a signal", "starting the node"}
+STALL_MESSAGES = {"slow commit", "this machine is slow, and gives up its roles"}
 SKIP_REASON = find_skip_reason()
 
 
@@ -45,31 +45,25 @@ def list_quarantine_entries(cluster):
     return cluster.run_json_command("quarantine", "list")["entries"]
 
 
-def list_takeover_times(cluster, shard_id):
-    logs = "".join(cluster.read_log(name) for name in cluster.list_processes("node"))
-    records = [
-        json.loads(line) for line in logs.splitlines() if "taking over as the writer" in line
-    ]
-    return [
-        datetime.datetime.fromisoformat(record["time"])
-        for record in records
-        if record["shard"] == shard_id
-    ]
-
-
 def has_lost_to_takeover(cluster, entry):
     """A stall of a loaded machine causes a takeover, which leaves the old writer's parts in flight.
 
-    The simulator's GracefulStopTest asserts that a restart without a stall quarantines nothing.
+    A restart logs a takeover too, but must leave no part unless a stall was logged.
     """
     entry_time = datetime.datetime.fromisoformat(entry["time"])
+    logs = "".join(cluster.read_log(name) for name in cluster.list_processes("node"))
+    records = [json.loads(line) for line in logs.splitlines() if line.endswith("}")]
+    messages = {
+        record["message"]
+        for record in records
+        if abs(datetime.datetime.fromisoformat(record["time"]) - entry_time) <= CAUSE_WINDOW
+        and record.get("shard", entry["shard"]) == entry["shard"]
+    }
     return (
         entry["reason"] == "uncommitted"
         and "can no longer commit" in entry["detail"]
-        and any(
-            takeover_time <= entry_time <= takeover_time + MAX_QUARANTINE_DELAY
-            for takeover_time in list_takeover_times(cluster, entry["shard"])
-        )
+        and "taking over as the writer" in messages
+        and bool(messages & STALL_MESSAGES or not messages & RESTART_MESSAGES)
     )
 
 
@@ -104,7 +98,7 @@ def test_upgrades_and_rollbacks_during_maintenance(new_cluster, tmp_path):
             assert list_outdated_processes(cluster) == expected_outdated_names
             if expected_outdated_names:
                 cluster.run_command("upgrade", "finalize", expected_exit_code=1)
-            assert list_part_formats(cluster) == {PREVIOUS_PART_FORMAT}
+            assert not has_current_metadata(cluster)
             assert cluster.get_api().count_events(to=get_cutoff(cluster).isoformat()) == 0
             run_tool(old_binary, "backup", "verify", backup_directory / str(index))
 
@@ -115,7 +109,7 @@ def test_upgrades_and_rollbacks_during_maintenance(new_cluster, tmp_path):
         for operation_id in operation_ids:
             wait_for_operation(cluster, operation_id)
         run_tool(BINARY_PATH, "backup", "verify", backup_directory / "finalize")
-        wait_until(lambda: CURRENT_PART_FORMAT in list_part_formats(cluster), "the new format")
+        wait_until(lambda: has_current_metadata(cluster), "the new format")
         assert cluster.get_pids() == pids
         entries = list_quarantine_entries(cluster)
         assert initial_ids <= {entry["id"] for entry in entries}

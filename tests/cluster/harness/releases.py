@@ -7,6 +7,7 @@ from harness.commands import REPOSITORY_ROOT
 CURRENT_VERSION = 4
 # The cluster version of the only release that runs beside the current one.
 PREVIOUS_VERSION = CURRENT_VERSION - 1
+CURRENT_METADATA_FORMAT = 4
 CURRENT_PART_FORMAT = 2
 PREVIOUS_PART_FORMAT = 2
 

@@ -1,12 +1,13 @@
 """Starts a cluster with an earlier release, and moves it between releases."""
 
+import contextlib
 from pathlib import Path
 from typing import Any
 
 from harness.cluster import Cluster
 from harness.commands import BINARY_PATH
 from harness.operations import count_replicas, list_shard_ids, submit_operation
-from harness.releases import get_previous_binary
+from harness.releases import CURRENT_METADATA_FORMAT, get_previous_binary
 from harness.waiting import wait_until
 
 
@@ -53,6 +54,26 @@ def list_outdated_processes(cluster: Cluster) -> set[str]:
 def list_part_formats(cluster: Cluster) -> set[int]:
     shard_indexes = range(len(list_shard_ids(cluster)))
     return {part["format_version"] for index in shard_indexes for part in cluster.list_parts(index)}
+
+
+def read_metadata_formats(path: Path) -> list[int]:
+    """Return the format of each metadata record in a file."""
+    data, formats = path.read_bytes(), []
+    while len(data) >= 16 and (format_version := int.from_bytes(data[4:8], "little")):
+        formats.append(format_version)
+        data = data[24 + int.from_bytes(data[8:16], "little") :]
+    return formats
+
+
+def has_current_metadata(cluster: Cluster) -> bool:
+    """Whether a node has stored a topology or a journal that the previous release cannot read."""
+    formats: set[int] = set()
+    for pattern in ("TOPOLOGY", "manifests/*[0-9]"):
+        for path in cluster.directory.glob(f"node-*/data/{pattern}"):
+            with contextlib.suppress(FileNotFoundError):  # The journal of a released replica.
+                formats.update(read_metadata_formats(path))
+    assert formats, f"{cluster.directory} has no metadata record"
+    return CURRENT_METADATA_FORMAT in formats
 
 
 def finalize_upgrade(cluster: Cluster) -> Any:
