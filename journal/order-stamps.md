@@ -54,6 +54,12 @@ value, through splits, shard merges and `recover`. Every copy keeps the stamp, a
   computes its cursor from a line, which has no stamp, so the replica finds the row by its tie breaker. A cursor of
   the old format is refused only where the two orders differ, so that other clients keep working.
 
+## Cost
+
+A part stores the difference between a row's two versions, which used to be 0. It now spans the day on which a
+block's rows were written: 37 bits, or 4.6 bytes on top of 25 to 30 for an event. That is calculated, not measured.
+The two versions are almost a function of each other, so a later part format can store that function once.
+
 ## Limits
 
 Two events from before cluster version 4 with a rollback between them, and no `recover`, have only their log

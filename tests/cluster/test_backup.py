@@ -212,7 +212,8 @@ def test_backup_copies_a_damaged_part_again(source, target, directory):
 def test_restore_saves_the_readable_events_of_a_damaged_part(source, target, directory):
     event_count = run_operation(source, "backup", directory)["backup"]["events"]
     path = max(list_stored_parts(directory).values(), key=lambda path: path.stat().st_size)
-    flip_bit(path, path.stat().st_size // 4)
+    # The part has about four sections. The index at the end of one can be damaged without a loss.
+    flip_bit(path, path.stat().st_size * 3 // 8)
     operation = target.run_json_command("restore", directory, "--wait", expected_exit_code=1)
     lines = export_lines(target)
     assert lines < export_lines(source) and len(lines) > 0.9 * event_count
