@@ -63,7 +63,8 @@ The two versions are almost a function of each other, so a later part format can
 ## Limits
 
 Two events from before cluster version 4 with a rollback between them, and no `recover`, have only their log
-indexes. Release 3's search guessed some of these orders from the backup's manifest version, and got others wrong.
+indexes. Release 3's search put a backup's events before a write after the rollback, by the backup's manifest
+version. That case is a regression, and has an expected failure in `test_known_issues_tie_order.py`.
 
 An insert part of a node that returns after `recover` lowers nothing, because it may be a failed attempt. If a client
 has sent only some of its ties again meanwhile, those stay behind the others.

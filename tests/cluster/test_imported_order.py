@@ -355,7 +355,7 @@ def test_restore_inserts_a_tie_before_one_of_cluster_version_1(new_cluster, tmp_
     start_previous_release(new_cluster, "--shards", 1)
     run_operation(new_cluster, "restore", copy_golden_backup(1, tmp_path / "golden"))
     stored_event = read_golden_ties(new_cluster)[0]
-    events = [stored_event | {"status": "earlier"}, stored_event]
+    events = [stored_event | {"status": f"earlier-{index}"} for index in range(40)] + [stored_event]
     with reserve_cluster(tmp_path / "source") as source:
         start_previous_release(source, "--shards", 1)
         source.get_api().save_events(events)
@@ -363,7 +363,7 @@ def test_restore_inserts_a_tie_before_one_of_cluster_version_1(new_cluster, tmp_
     replace_binary(new_cluster)
     finalize_upgrade(new_cluster)
     run_operation(new_cluster, "restore", tmp_path / "backups")
-    assert read_golden_ties(new_cluster)[:2] == events
+    assert read_golden_ties(new_cluster)[: len(events)] == events
 
 
 @pytest.mark.parametrize("release", [1, 2])
