@@ -344,25 +344,27 @@ Task<> WriteRouter::WriteSplitPiece(const PartitionedBatch& batch, ShardWrite& s
   if (attempts.has_failure && split_result.inserted_count == 0 &&
       split_result.duplicate_count > 0) {
     // Its receipt does not say how many of the inserted rows are in each successor.
-    if (split_result.error.ok()) {
-      const uint64_t inserted_count = co_await FetchInsertedCount(batch, rows, shard, attempts);
-      split_result.inserted_count = std::min(inserted_count, split_result.duplicate_count);
+    StatusOr<proto::WriteResponse> receipt = absl::UnavailableError("a successor has failed");
+    if (split_result.error.ok()) receipt = co_await FetchReceipt(batch, rows, shard, attempts);
+    if (!receipt.ok() || MayHaveLostReceipt(*receipt, shard, attempts)) {
+      split_result.uncertain_count = split_result.duplicate_count;
+    } else if (const uint64_t count = receipt->earlier_inserted_count(); count > 0) {
+      split_result.inserted_count = std::min(count, split_result.duplicate_count);
       split_result.duplicate_count -= split_result.inserted_count;
+      split_result.uncertain_count = 0;
     }
-    split_result.uncertain_count =
-        split_result.inserted_count == 0 ? split_result.duplicate_count : 0;
   }
   AddResult(split_result, result);
 }
 
 // Repeats the rows of one hash, which no further split can divide.
-Task<uint64_t> WriteRouter::FetchInsertedCount(const PartitionedBatch& batch, PieceRows rows,
-                                               ShardWrite& shard, WriteAttempts& attempts) {
+Task<StatusOr<proto::WriteResponse>> WriteRouter::FetchReceipt(const PartitionedBatch& batch,
+                                                               PieceRows rows, ShardWrite& shard,
+                                                               WriteAttempts& attempts) {
   std::vector<uint32_t> indexes;
   batch.AppendRowIndexes(rows.piece, rows.hash_range, indexes);
   const uint64_t hash = batch.GetRows()[indexes.front()].GetHash();
-  const auto response = co_await SendRows(batch, {rows.piece, {hash, hash}}, shard, attempts);
-  co_return response.ok() ? response->earlier_inserted_count() : 0;
+  co_return co_await SendRows(batch, {rows.piece, {hash, hash}}, shard, attempts);
 }
 
 bool WriteRouter::MayHaveLostReceipt(const proto::WriteResponse& response, const ShardWrite& shard,

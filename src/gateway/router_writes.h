@@ -99,9 +99,9 @@ class WriteRouter {
   // The same for rows that span the shards of a split, after attempts at their predecessor.
   Task<> WriteSplitPiece(const PartitionedBatch& batch, ShardWrite& shard, PieceRows rows,
                          WriteAttempts& attempts, WriteResult& result);
-  // How many of the rows, which are all stored, attempts have inserted. 0 without a receipt.
-  Task<uint64_t> FetchInsertedCount(const PartitionedBatch& batch, PieceRows rows,
-                                    ShardWrite& shard, WriteAttempts& attempts);
+  // Asks for the receipt of attempts, once the rows are all stored.
+  Task<StatusOr<proto::WriteResponse>> FetchReceipt(const PartitionedBatch& batch, PieceRows rows,
+                                                    ShardWrite& shard, WriteAttempts& attempts);
   // Fails with a misrouted error only if the rows' range spans shards of the current topology.
   Task<StatusOr<proto::WriteResponse>> SendRows(const PartitionedBatch& batch, PieceRows rows,
                                                 ShardWrite& shard, WriteAttempts& attempts);

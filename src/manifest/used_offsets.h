@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/bytes.h"
 #include "common/range.h"
 #include "common/status.h"
 #include "common/version.h"

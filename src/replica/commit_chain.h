@@ -60,7 +60,7 @@ class CommitChain {
   ShardState& state_;
   CoordinatorSession& session_;
   PeerGroup& peers_;
-  WriteReceipts receipts_{context_.runtime.clock, state_};
+  WriteReceipts receipts_{context_.runtime.clock, context_.topology, state_};
   std::list<Link> links_;
   Signal changed_;
   TaskScope votes_;

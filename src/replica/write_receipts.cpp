@@ -16,7 +16,8 @@ void WriteReceipts::Lookup::Merge(const Lookup& other) {
   history = std::max(history, other.history);
 }
 
-WriteReceipts::WriteReceipts(Clock& clock, ShardState& state) : clock_(clock), state_(state) {
+WriteReceipts::WriteReceipts(Clock& clock, const SharedTopology& topology, ShardState& state)
+    : clock_(clock), topology_(topology), state_(state) {
   tasks_.Spawn(WatchManifest());
 }
 
@@ -55,8 +56,11 @@ WriteReceipts::Lookup WriteReceipts::FindReceipt(uint64_t write_id) {
 Task<> WriteReceipts::WatchManifest() {
   while (true) {
     FollowManifest();
-    // An undecided part is inserted again without its receipts.
-    if (state_.IsUnconfirmed()) history_start_time_ = clock_.GetTime();
+    // An undecided part is inserted again without its receipts, and a gateway of release 3 ignores
+    // Idempotency-Key.
+    if (state_.IsUnconfirmed() || !topology_->HasFeature(kReceiptHistoryFeature)) {
+      history_start_time_ = clock_.GetTime();
+    }
     co_await state_.GetChangeSignal().Wait();
   }
 }

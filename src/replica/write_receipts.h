@@ -34,7 +34,8 @@ class WriteReceipts {
   static constexpr Duration kGenerationDuration = 90s;
   static constexpr size_t kMaxGenerationSize = 400'000;
 
-  WriteReceipts(Clock& clock, ShardState& state);
+  // topology is the node's current one.
+  WriteReceipts(Clock& clock, const SharedTopology& topology, ShardState& state);
 
   // receipts count once the manifest has listed the part. Repeating a call has no further effect.
   void AddPart(PartId id, std::vector<Receipt> receipts);
@@ -57,6 +58,7 @@ class WriteReceipts {
   bool CommitPart(PartId id);
 
   Clock& clock_;
+  const SharedTopology& topology_;
   ShardState& state_;
   std::vector<PendingPart> pending_parts_;
   // The inserted rows by write id.

@@ -138,7 +138,11 @@ class HistoryChecker:
             for event in set(acknowledged_events)
         )
         inserted, duplicates = body.get("inserted", 0), body.get("duplicates", 0)
-        if inserted + duplicates != len(acknowledged_events) or inserted > new_event_count:
+        if (
+            inserted + duplicates != len(acknowledged_events)
+            or inserted > new_event_count
+            or body.get("uncertain_duplicates", 0) > duplicates
+        ):
             self.report_violation(
                 "wrong_write_counts",
                 f"{len(acknowledged_events)} events were acknowledged, at most {new_event_count} "
@@ -155,8 +159,7 @@ class HistoryChecker:
             )
             for event in set(write.list_acknowledged_events())
         )
-        uncertain_count = exchange.body.get("uncertain_duplicates", 0)
-        if exchange.body.get("inserted", 0) + uncertain_count < new_event_count:
+        if exchange.body.get("inserted", 0) < new_event_count:
             message = f"at least {new_event_count} events were new: {describe_exchange(exchange)}"
             self.report_violation("new_event_counted_as_duplicate", message)
 

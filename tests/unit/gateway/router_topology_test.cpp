@@ -278,6 +278,13 @@ TEST_F(UncertainCountTest, SplitWithoutAReceiptLeavesTheDuplicatesUncertain) {
   ExpectUncertainCount(100);
 }
 
+TEST_F(UncertainCountTest, SplitWithAReceiptHistoryConfirmsDuplicates) {
+  for (FakeNode& node : nodes_) node.receipt_history = 1s;
+  nodes_[0].Crash();
+  SplitShard();
+  ExpectUncertainCount(0);
+}
+
 TEST_F(UncertainCountTest, MovedShardLeavesOnlyARepeatedWriteUncertain) {
   ReplaceShards({{.node_ids = {4, 5, 6}}});
   ExpectUncertainCount(100);

@@ -522,18 +522,24 @@ TEST_F(SeedingTest, SplitAndMergeKeepOneCopyOfEachReceipt) {
   StartDonors(1, kMiB);
   Clock& clock = processes_[0]->GetRuntime().clock;
   ShardState& state = nodes_[0]->GetReplicas().front().GetState();
-  WriteReceipts original(clock, state);
+  const SharedTopology topology = std::make_shared<Topology>(proto::Topology());
+  WriteReceipts original(clock, topology, state);
   original.AddPart(parts_[0]->GetInfo().id, {{.write_id = 1, .inserted_count = 5}});
   original.AddPart(MakePart(1)->GetInfo().id, {{.write_id = 2, .inserted_count = 7}});
-  WriteReceipts merged(clock, state);
+  WriteReceipts merged(clock, topology, state);
   for (int count = 0; count < 2; ++count) {
-    WriteReceipts half(clock, state);
+    WriteReceipts half(clock, topology, state);
     half.InheritParts(original);
     merged.InheritParts(half);
   }
   EXPECT_EQ(merged.GetReceiptCount(), 1);
   EXPECT_EQ(merged.FindReceipt(1).inserted_count, 5);
   EXPECT_EQ(merged.FindReceipt(2).inserted_count, 0) << "its part has not committed";
+
+  world_.RunFor(5s);
+  state.GetChangeSignal().NotifyAll();
+  world_.RunFor(1ms);
+  EXPECT_LT(merged.FindReceipt(2).history, 1s) << "no history before cluster version 4";
 }
 
 TEST_F(SeedingTest, SyncAtTheTimestampOfAStrongReadDoesNotConfirmIt) {
