@@ -8,7 +8,6 @@ namespace waybill {
 namespace {
 
 using testing::HasSubstr;
-using testing::Not;
 
 class RecoverTest : public RecoveryFixture {
  protected:
@@ -33,6 +32,16 @@ class RecoverTest : public RecoveryFixture {
       ids.emplace_back();
       for (const auto& [id, bytes] : parts) ids.back().insert(id);
     }
+    return ids;
+  }
+
+  std::set<PartId> ListPendingParts() {
+    RpcClient rpc(world_.AddProcess("inspector").GetRuntime());
+    const std::string address = cluster_.GetCoordinatorAddresses().front();
+    const auto log =
+        world_.RunTask(rpc.Call(kInspectLogMethod, {address}, proto::InspectLogRequest(), 5s));
+    std::set<PartId> ids;
+    for (const auto& entry : log.value().pending_parts()) ids.insert(FromProto(entry.id()));
     return ids;
   }
 
@@ -302,13 +311,12 @@ TEST_P(RecoverTest, FailsIfTheOnlyCopiesAreRemovedAfterTheSurvey) {
     StartServer(*replicas[2]);
     RunFor(10s);
   }
+  RunFor(1s);  // A coordinator that does not append lags behind the log.
   // An erased part that never committed has no other copy, and looks like an acknowledged one.
-  if (const Status refusal = CountEvents(*replicas[0], proto::CONSISTENCY_STRONG).status();
-      !refusal.ok()) {
-    ASSERT_THAT(GetMessage(refusal), HasSubstr("have yet to be inserted again"));
+  if (const std::set<PartId> pending_ids = ListPendingParts(); !pending_ids.empty()) {
+    ASSERT_FALSE(status.ok());
     for (const std::set<PartId>& ids : ListKeptParts()) {
-      for (const PartId id : ids)
-        EXPECT_THAT(GetMessage(refusal), Not(HasSubstr(FormatPartId(id))));
+      for (const PartId id : pending_ids) EXPECT_FALSE(ids.contains(id));
     }
     options = MakeRecoverOptions();
     options.allows_data_loss = true;
