@@ -34,9 +34,13 @@ include(cmake/precompiled_headers.cmake)
 include(cmake/targets.cmake)
 
 add_subdirectory(proto)
-# Each layer depends only on the layers before it.
-foreach(layer common runtime metrics event part manifest health storage rpc coordinator replica query gateway repair backup recovery node cli)
+# A layer depends only on layers before it, and includes only those that it links.
+set(WAYBILL_LAYERS
+  common runtime metrics event part manifest health storage rpc http etcd process coordinator_client
+  query coordinator replica router gateway repair backup recovery node server cli)
+foreach(layer IN LISTS WAYBILL_LAYERS)
   add_subdirectory(src/${layer})
+  waybill_check_includes(${layer})
 endforeach()
 
 if(WAYBILL_BUILD_TESTS)

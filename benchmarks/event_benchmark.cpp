@@ -3,8 +3,8 @@
 
 #include <random>
 
-#include "event/batch_parser.h"
 #include "event/event_renderer.h"
+#include "event/input/batch_parser.h"
 #include "support/encoded_text.h"
 
 namespace waybill {

@@ -2,8 +2,8 @@
 #include <benchmark/benchmark.h>
 #include <openssl/sha.h>
 
-#include "gateway/access_policy.h"
-#include "gateway/key_text.h"
+#include "gateway/auth/access_policy.h"
+#include "gateway/auth/key_text.h"
 #include "gateway/routes.h"
 
 namespace waybill {

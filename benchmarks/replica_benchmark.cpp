@@ -3,7 +3,7 @@
 #include <benchmark/benchmark.h>
 
 #include "cold_timer.h"
-#include "replica/row_batch.h"
+#include "replica/write/row_batch.h"
 #include "synthetic_parts.h"
 
 namespace waybill {

@@ -35,7 +35,7 @@ waybill_add_mutation(single_holder manifest quorum.cpp
   "holder_count >= 2" "holder_count >= 1")
 waybill_add_mutation(always_current coordinator request_handler.cpp
   "response.set_is_current(is_current);" "response.set_is_current(true);")
-waybill_add_mutation(no_quarantine replica shard_state_parts.cpp
+waybill_add_mutation(no_quarantine replica state/shard_state_parts.cpp
   "context_.store.QuarantinePart(id, {shard_id_, reason, std::move(detail)});"
   "context_.store.DeletePart(id);")
 waybill_add_mutation(no_recovery_restore recovery shard_restore.cpp
@@ -45,7 +45,7 @@ waybill_add_mutation(no_part_reinsertion recovery part_reinsertion.cpp
 waybill_add_mutation(no_part_census recovery part_census.cpp
   "if (journals.empty()) return;" "return;")
 # The driver and the record builder both test this evidence, so it removes the condition from both.
-waybill_add_mutation(early_release replica shard_state.cpp
+waybill_add_mutation(early_release replica state/shard_state.cpp
   "report->set_complete_version(ComputeCompleteVersion());"
   "report->set_complete_version(UINT64_MAX);")
 waybill_add_mutation(no_read_cutoff replica replica.cpp
@@ -54,14 +54,14 @@ waybill_add_mutation(no_drift_margin replica replica.cpp
   "kMaxStaleness = 990ms" "kMaxStaleness = 1s")
 waybill_add_mutation(long_staleness replica replica.cpp
   "kMaxStaleness = 990ms" "kMaxStaleness = 60s")
-waybill_add_mutation(undated_reply replica coordinator_session.cpp
+waybill_add_mutation(undated_reply replica peers/coordinator_session.cpp
   "GetClusterClock().ApplyResponse(*response, send_time)"
   "GetClusterClock().ApplyResponse(*response, context_.GetTime())")
 waybill_add_mutation(undated_heartbeat coordinator node_tracker.cpp
   "request.heartbeat_sequence() == 0" "true")
 waybill_add_mutation(no_segment_path_check storage segment_file.cpp
   "return CheckPath();" "return OkStatus();")
-waybill_add_mutation(no_write_cutoff replica writer.cpp
+waybill_add_mutation(no_write_cutoff replica write/writer.cpp
   "CheckNotExpired(batch.GetMinTime(), cutoff_us)" "OkStatus()")
 # With both, a paused node renames a file of zeros over a part of a backup that has finished.
 waybill_add_mutation(recreated_download storage staged_download.cpp
@@ -74,17 +74,17 @@ waybill_add_mutation(early_metadata_format manifest topology.cpp
   "MetadataFormat(numbers.metadata)" "MetadataFormat(kMaxReadableFormats.metadata)")
 waybill_add_mutation(unchecked_finalize manifest upgrade_rules.cpp
   "if (!names.empty())" "if (names.size() > 1)")
-waybill_add_mutation(no_chain_duplicate_check replica group_committer.cpp
+waybill_add_mutation(no_chain_duplicate_check replica write/group_committer.cpp
   "chain_.ContainsAnyRow(batch)" "false")
 waybill_add_mutation(no_pending_head manifest record_builder_commits.cpp
   "edit->second->has_head()" "false")
-waybill_add_mutation(no_rising_version replica commit_chain.cpp
+waybill_add_mutation(no_rising_version replica write/commit_chain.cpp
   "previous.commit_version + 1" "previous.commit_version")
-waybill_add_mutation(no_undecided_part_wait coordinator log_confirmation.cpp
+waybill_add_mutation(no_undecided_part_wait coordinator log/log_confirmation.cpp
   "cursor.has_decided_parts() &&" "")
-waybill_add_mutation(no_log_suspicion coordinator log_confirmation.cpp
+waybill_add_mutation(no_log_suspicion coordinator log/log_confirmation.cpp
   "rounds_[shard.id()] = {.first_index = record_index};" "")
-waybill_add_mutation(no_rising_order replica commit_chain.cpp "previous_version + 1" "uint64_t{0}")
+waybill_add_mutation(no_rising_order replica write/commit_chain.cpp "previous_version + 1" "uint64_t{0}")
 waybill_add_mutation(no_order_lowering repair order_restorer.cpp
   "if (hash_range.Contains(change.hash()))" "if (false)")
 waybill_add_mutation(uncommitted_order repair quarantine_restore.cpp

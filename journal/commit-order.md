@@ -25,10 +25,10 @@ A backup's versions may exceed the log index of a younger target, whose own writ
 before the restored ones. An offset in the topology would need a log record and a wait for all writers.
 Instead, foreign versions map into epoch 0, which no cluster uses. That keeps the order through 15
 successive restores and 15 recoveries. Beyond that, and where the target has ties already, a restore
-[looks up the ties](bug-reinserted-rows-reorder-ties.md).
+[looks up the ties](bugs/reinserted-rows-reorder-ties.md).
 
 ## Cost
 
 A part sorts equal times by hash, which is frozen. So a page can no longer bisect a run of equal times,
 and decodes the run. Events of one batch
-[get consecutive versions](bug-ties-within-batch.md).
+[get consecutive versions](bugs/ties-within-batch.md).

@@ -23,5 +23,5 @@ record share it.
 ## Limits
 
 A node's first use of a zone needs two coordinators. A release 1 coordinator has
-[a substitute](bug-release-1-zone-vote.md), and a release 1 node checks nothing. A time that is resent after the majority's rule for it changed
-[is refused](bug-resend-after-tzdata-update.md).
+[a substitute](bugs/release-1-zone-vote.md), and a release 1 node checks nothing. A time that is resent after the majority's rule for it changed
+[is refused](bugs/resend-after-tzdata-update.md).

@@ -4,8 +4,8 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "cli/system.h"
 #include "coordinator_load/simulated_shard.h"
+#include "process/system.h"
 #include "runtime/event_loop.h"
 #include "runtime/task_group.h"
 #include "unit/manifest/request_factory.h"

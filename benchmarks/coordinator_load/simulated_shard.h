@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cli/bench/latency.h"
-#include "coordinator/coordinator_client.h"
+#include "coordinator_client/coordinator_client.h"
 #include "manifest/manifest.h"
 #include "manifest/topology.h"
 

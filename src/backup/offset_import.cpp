@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "coordinator/coordinator_client.h"
+#include "coordinator_client/coordinator_client.h"
 #include "event/timestamp.h"
 #include "event/zone_loader.h"
 #include "manifest/proto_conversion.h"

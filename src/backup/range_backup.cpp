@@ -6,7 +6,7 @@
 #include "backup/backup_locks.h"
 #include "backup/part_upload.h"
 #include "manifest/pending_parts.h"
-#include "replica/merge_planner.h"
+#include "replica/merge/merge_planner.h"
 
 namespace waybill {
 namespace {

@@ -3,8 +3,8 @@
 #include "backup/backup_directory.h"
 #include "backup/backup_options.h"
 #include "backup/directory_worker.h"
-#include "gateway/topology_watcher.h"
 #include "replica/replica_set.h"
+#include "router/topology_watcher.h"
 
 namespace waybill {
 

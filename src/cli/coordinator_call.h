@@ -5,10 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "cli/addresses.h"
-#include "cli/run_task.h"
-#include "cli/tls/tls_files.h"
-#include "coordinator/coordinator_client.h"
+#include "coordinator_client/coordinator_client.h"
+#include "http/addresses.h"
+#include "process/run_task.h"
+#include "process/tls_files.h"
 
 namespace waybill {
 

@@ -10,7 +10,7 @@
 #include "cli/client/bench_command.h"
 #include "cli/client/json_requests.h"
 #include "cli/local/local_cluster.h"
-#include "cli/session.h"
+#include "process/session.h"
 
 namespace waybill {
 namespace {

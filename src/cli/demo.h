@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "cli/output.h"
+#include "process/output.h"
 #include "runtime/clock.h"
 
 namespace waybill {

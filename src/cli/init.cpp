@@ -7,7 +7,7 @@
 #include <random>
 
 #include "cli/key_file.h"
-#include "gateway/key_text.h"
+#include "gateway/auth/key_text.h"
 
 namespace waybill {
 namespace {

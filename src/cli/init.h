@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "cli/coordinator_call.h"
-#include "cli/output.h"
 #include "common/ids.h"
+#include "process/output.h"
 #include "proto/topology.pb.h"
 
 namespace waybill {

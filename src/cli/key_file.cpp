@@ -6,8 +6,8 @@
 
 #include <filesystem>
 
-#include "cli/system.h"
-#include "gateway/key_text.h"
+#include "gateway/auth/key_text.h"
+#include "process/system.h"
 
 namespace waybill {
 

@@ -1,7 +1,7 @@
 #include <cstdlib>
 
 #include "cli/flags/command_line.h"
-#include "cli/system.h"
+#include "process/system.h"
 #include "runtime/file_modes.h"
 
 #ifdef WAYBILL_USE_TCMALLOC

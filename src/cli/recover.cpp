@@ -2,10 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/addresses.h"
 #include "cli/local/local_cluster.h"
-#include "cli/run_task.h"
-#include "cli/tls/tls_files.h"
+#include "http/addresses.h"
+#include "process/run_task.h"
+#include "process/tls_files.h"
 
 namespace waybill {
 namespace {

@@ -1,1 +1,1 @@
-waybill_add_layer(coordinator waybill_health waybill_metrics waybill_rpc PkgConfig::grpc)
+waybill_add_layer(coordinator waybill_coordinator_client waybill_etcd waybill_metrics)

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/coordination_log.h"
+#include "coordinator/log/coordination_log.h"
 #include "metrics/metric_set.h"
 #include "rpc/rpc_client.h"
 #include "runtime/runtime.h"

@@ -1,6 +1,6 @@
 #include "coordinator/name_guard.h"
 
-#include "coordinator/process_probe.h"
+#include "coordinator_client/process_probe.h"
 
 namespace waybill {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/log_follower.h"
+#include "coordinator/log/log_follower.h"
 #include "coordinator/node_tracker.h"
 #include "runtime/runtime.h"
 

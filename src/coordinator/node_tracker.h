@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/remote_clock.h"
+#include "coordinator_client/remote_clock.h"
 #include "manifest/cluster_state.h"
 #include "runtime/runtime.h"
 #include "runtime/signal.h"

@@ -1,7 +1,7 @@
 #include "coordinator/offline_finalize.h"
 
 #include "common/log.h"
-#include "coordinator/process_probe.h"
+#include "coordinator_client/process_probe.h"
 #include "manifest/upgrade_rules.h"
 
 namespace waybill {

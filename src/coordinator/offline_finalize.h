@@ -1,7 +1,7 @@
 // Raises a stopped cluster of a version that this binary does not serve.
 #pragma once
 
-#include "coordinator/appender.h"
+#include "coordinator/log/appender.h"
 #include "rpc/rpc_server.h"
 
 namespace waybill {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/log_follower.h"
+#include "coordinator/log/log_follower.h"
 #include "rpc/rpc_server.h"
 
 namespace waybill {

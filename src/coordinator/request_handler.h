@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/dispatcher.h"
+#include "coordinator/failover/dispatcher.h"
 #include "coordinator/name_guard.h"
 #include "coordinator/node_tracker.h"
 #include "coordinator/operations/operation_driver.h"

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "common/log.h"
-#include "coordinator/retention_checks.h"
+#include "coordinator_client/retention_checks.h"
 #include "event/timestamp.h"
 #include "manifest/retention.h"
 

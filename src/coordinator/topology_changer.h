@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "coordinator/appender.h"
+#include "coordinator/log/appender.h"
 #include "rpc/rpc_client.h"
 
 namespace waybill {

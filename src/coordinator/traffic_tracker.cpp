@@ -4,6 +4,8 @@
 #include <numeric>
 #include <span>
 
+#include "coordinator_client/traffic_history.h"
+
 namespace waybill {
 namespace {
 
@@ -14,7 +16,7 @@ using Milliseconds = std::chrono::duration<double, std::milli>;
 constexpr Duration kReportDelay = 1500ms;
 // Older figures are not shown as the current ones.
 constexpr Duration kMaxWindowAge = TrafficTracker::kSampleInterval + kReportDelay + 2s;
-constexpr int kMaxSampleCount = TrafficTracker::kHistoryDuration / TrafficTracker::kSampleInterval;
+constexpr int kMaxSampleCount = kTrafficHistoryDuration / TrafficTracker::kSampleInterval;
 constexpr uint64_t kMaxReportIntervalUs = 1h / 1us;
 
 // Interpolates within the bucket that holds the request of this rank. The last bucket has no upper

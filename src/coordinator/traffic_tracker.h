@@ -15,7 +15,6 @@ namespace waybill {
 class TrafficTracker {
  public:
   static constexpr Duration kSampleInterval = 2s;
-  static constexpr std::chrono::seconds kHistoryDuration = 5min;
   // The current figures cover this many samples.
   static constexpr int kWindowSampleCount = 5;
 

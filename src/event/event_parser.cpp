@@ -8,9 +8,9 @@
 
 #include "event/event_limits.h"
 #include "event/expiry.h"
+#include "event/input/marked_csv.h"
+#include "event/input/spreadsheet_damage.h"
 #include "event/json_number.h"
-#include "event/marked_csv.h"
-#include "event/spreadsheet_damage.h"
 
 namespace waybill {
 namespace {

@@ -9,9 +9,9 @@
 #include <vector>
 
 #include "common/range.h"
-#include "event/csv_header.h"
-#include "event/csv_values.h"
 #include "event/extra_fields.h"
+#include "event/input/csv_header.h"
+#include "event/input/csv_values.h"
 #include "event/json_reader.h"
 #include "event/row.h"
 #include "event/timestamp.h"

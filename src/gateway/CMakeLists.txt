@@ -1,4 +1,4 @@
-waybill_add_layer(gateway waybill_query nlohmann_json::nlohmann_json OpenSSL::Crypto)
+waybill_add_layer(gateway waybill_http waybill_router OpenSSL::Crypto)
 
 # endpoint_page.cpp includes the files of ui/.
 file(GLOB page_files CONFIGURE_DEPENDS ui/*.html ui/*.css ui/*.js ui/*.svg)
@@ -10,5 +10,5 @@ add_custom_command(OUTPUT ${embedded_files}
   VERBATIM)
 add_custom_target(waybill_page_files DEPENDS ${embedded_files})
 add_dependencies(waybill_gateway waybill_page_files)
-set_source_files_properties(endpoint_page.cpp PROPERTIES
+set_source_files_properties(endpoints/endpoint_page.cpp PROPERTIES
   INCLUDE_DIRECTORIES ${CMAKE_CURRENT_BINARY_DIR})

@@ -4,8 +4,8 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "gateway/cluster_json.h"
-#include "gateway/operation_json.h"
+#include "gateway/json/cluster_json.h"
+#include "gateway/json/operation_json.h"
 #include "manifest/proto_conversion.h"
 
 namespace waybill {

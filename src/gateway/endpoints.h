@@ -6,13 +6,13 @@
 #include <string_view>
 #include <vector>
 
-#include "event/decompressor.h"
-#include "gateway/http_message.h"
+#include "event/input/decompressor.h"
 #include "gateway/parameters.h"
-#include "gateway/request_metrics.h"
-#include "gateway/router.h"
+#include "http/http_message.h"
+#include "http/request_metrics.h"
 #include "metrics/metric_set.h"
 #include "metrics/scrape_jobs.h"
+#include "router/router.h"
 
 namespace waybill {
 

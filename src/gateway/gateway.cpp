@@ -4,7 +4,7 @@
 #include <boost/beast/core/string.hpp>
 
 #include "event/json_text.h"
-#include "gateway/audit_log.h"
+#include "gateway/auth/audit_log.h"
 #include "gateway/gateway_metrics.h"
 #include "gateway/routes.h"
 

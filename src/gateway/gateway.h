@@ -3,12 +3,12 @@
 #include <functional>
 #include <string>
 
-#include "gateway/access_policy.h"
-#include "gateway/http_server.h"
+#include "gateway/auth/access_policy.h"
 #include "gateway/load_balancer_drain.h"
-#include "gateway/router.h"
+#include "http/http_server.h"
 #include "metrics/metric_set.h"
 #include "metrics/scrape_jobs.h"
+#include "router/router.h"
 
 namespace waybill {
 

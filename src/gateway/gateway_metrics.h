@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/http_server.h"
+#include "http/http_server.h"
 #include "metrics/metric_set.h"
 
 namespace waybill {

@@ -4,12 +4,12 @@
 #include "event/json_number.h"
 #include "event/timestamp.h"
 #include "gateway/read_request.h"
-#include "gateway/routing.h"
 #include "manifest/proto_conversion.h"
 #include "query/accumulator.h"
 #include "query/json_cell.h"
 #include "query/row_filter.h"
 #include "query/value_order.h"
+#include "router/routing.h"
 
 namespace waybill {
 namespace {

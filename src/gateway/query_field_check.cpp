@@ -10,10 +10,10 @@
 #include <string>
 
 #include "event/json_text.h"
-#include "gateway/read_continuation.h"
 #include "query/field_path.h"
 #include "query/query_limits.h"
 #include "query/time_bucket.h"
+#include "router/read_continuation.h"
 
 namespace waybill {
 namespace {

@@ -102,12 +102,6 @@ Status ReadBodyParameters(EndpointCall& call, std::initializer_list<std::string_
   });
 }
 
-StatusOr<std::vector<RowView>> ParseResponseRows(std::string_view rows) {
-  auto views = ParseRows(rows);
-  if (views.ok()) return views;
-  return MakeError(StatusCode::kInternal, "invalid response from a replica: {}", views.status());
-}
-
 std::string MakeJsonBuffer(std::string_view rows, size_t row_count) {
   // The keys of one event, and the scratch space that rendering the last event needs.
   constexpr size_t kOverheadPerRow = 200;

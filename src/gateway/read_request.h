@@ -33,8 +33,6 @@ Status AddBooleanParameter(EndpointCall& call, std::string_view key, const JsonV
 // Moves the members of the JSON body to call.parameters. Those in flag_names are booleans.
 Status ReadBodyParameters(EndpointCall& call, std::initializer_list<std::string_view> flag_names);
 
-// As ParseRows, for a replica's response: malformed rows are not the client's error.
-StatusOr<std::vector<RowView>> ParseResponseRows(std::string_view rows);
 
 // Returns a string with room for rows as JSON, unless they have many escapes.
 std::string MakeJsonBuffer(std::string_view rows, size_t row_count);

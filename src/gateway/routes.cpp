@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "gateway/settings_json.h"
+#include "gateway/json/settings_json.h"
 
 namespace waybill {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/router.h"
+#include "router/router.h"
 
 namespace waybill {
 

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "gateway/request_metrics.h"
+#include "http/request_metrics.h"
 #include "proto/traffic.pb.h"
 
 namespace waybill {

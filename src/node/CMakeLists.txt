@@ -1,1 +1,1 @@
-waybill_add_layer(node waybill_query waybill_backup waybill_recovery)
+waybill_add_layer(node waybill_backup waybill_gateway waybill_recovery)

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "gateway/topology_watcher.h"
+#include "router/topology_watcher.h"
 
 namespace waybill {
 

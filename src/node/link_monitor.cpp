@@ -4,7 +4,7 @@
 #include <set>
 #include <utility>
 
-#include "coordinator/process_probe.h"
+#include "coordinator_client/process_probe.h"
 #include "runtime/task_group.h"
 
 namespace waybill {

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "manifest/topology.h"
-#include "replica/slowness_monitor.h"
+#include "replica/peers/slowness_monitor.h"
 #include "rpc/rpc_client.h"
 
 namespace waybill {

@@ -4,9 +4,9 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/coordinator_client.h"
-#include "gateway/topology_watcher.h"
+#include "coordinator_client/coordinator_client.h"
 #include "recovery/topology_keeper.h"
+#include "router/topology_watcher.h"
 #include "rpc/rpc_server.h"
 
 namespace waybill {

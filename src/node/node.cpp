@@ -2,9 +2,9 @@
 
 #include "backup/backup_service.h"
 #include "common/log.h"
-#include "coordinator/process_probe.h"
+#include "coordinator_client/process_probe.h"
+#include "gateway/auth/revocation_relay.h"
 #include "gateway/gateway.h"
-#include "gateway/revocation_relay.h"
 #include "gateway/traffic_reporter.h"
 #include "manifest/api_keys.h"
 #include "manifest/upgrade_rules.h"

@@ -6,11 +6,11 @@
 #include <vector>
 
 #include "backup/backup_options.h"
-#include "gateway/access_options.h"
-#include "gateway/http_options.h"
-#include "gateway/router.h"
+#include "gateway/auth/access_options.h"
+#include "http/http_options.h"
 #include "metrics/metric_set.h"
-#include "replica/replica_options.h"
+#include "replica/state/replica_options.h"
+#include "router/router.h"
 #include "storage/part_store.h"
 
 namespace waybill {

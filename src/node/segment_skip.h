@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "gateway/router.h"
+#include "router/router.h"
 #include "runtime/runtime.h"
 
 namespace waybill {

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "repair/quarantine_restore.h"
-#include "replica/shard_state.h"
+#include "replica/state/shard_state.h"
 
 namespace waybill {
 

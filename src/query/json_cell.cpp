@@ -8,8 +8,8 @@
 #include <limits>
 #include <tuple>
 
+#include "event/input/spreadsheet_damage.h"
 #include "event/json_number.h"
-#include "event/spreadsheet_damage.h"
 
 namespace waybill {
 namespace {

@@ -7,7 +7,7 @@
 #include "query/match_index.h"
 #include "query/query_scheduler.h"
 #include "query/scan.h"
-#include "replica/snapshot_provider.h"
+#include "query/snapshot_provider.h"
 #include "rpc/rpc_server.h"
 
 namespace waybill {

@@ -1,1 +1,1 @@
-waybill_add_layer(recovery waybill_replica waybill_repair)
+waybill_add_layer(recovery waybill_repair)

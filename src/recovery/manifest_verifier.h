@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/coordinator_client.h"
+#include "coordinator_client/coordinator_client.h"
 #include "recovery/replica_survey.h"
 
 namespace waybill {

@@ -5,9 +5,9 @@
 #include <map>
 #include <vector>
 
-#include "coordinator/coordinator_client.h"
+#include "coordinator_client/coordinator_client.h"
 #include "repair/quarantine_restore.h"
-#include "replica/shard_state.h"
+#include "replica/state/shard_state.h"
 
 namespace waybill {
 

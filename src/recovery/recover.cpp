@@ -6,8 +6,8 @@
 #include <span>
 
 #include "common/version.h"
-#include "coordinator/coordinator_client.h"
-#include "coordinator/process_probe.h"
+#include "coordinator_client/coordinator_client.h"
+#include "coordinator_client/process_probe.h"
 #include "manifest/pending_parts.h"
 #include "manifest/quorum.h"
 #include "manifest/upgrade_rules.h"

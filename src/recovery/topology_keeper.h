@@ -5,7 +5,7 @@
 
 #include "proto/storage.pb.h"
 #include "recovery/hash_range_set.h"
-#include "replica/shard_state.h"
+#include "replica/state/shard_state.h"
 
 namespace waybill {
 

@@ -1,1 +1,1 @@
-waybill_add_layer(repair waybill_replica waybill_gateway)
+waybill_add_layer(repair waybill_replica waybill_router)

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "manifest/accepted_loss.h"
-#include "replica/shard_state.h"
+#include "replica/state/shard_state.h"
 
 namespace waybill {
 namespace {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "coordinator/reconnecting_call.h"
-#include "gateway/routing.h"
+#include "coordinator_client/reconnecting_call.h"
 #include "part/row_order.h"
+#include "router/routing.h"
 
 namespace waybill {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "proto/repair.pb.h"
 #include "repair/reinserted_rows.h"
-#include "replica/node_context.h"
+#include "replica/state/node_context.h"
 
 namespace waybill {
 

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "gateway/router.h"
 #include "replica/replica_set.h"
+#include "router/router.h"
 
 namespace waybill {
 

@@ -4,10 +4,10 @@
 #include <optional>
 #include <string>
 
-#include "gateway/router_writes.h"
 #include "part/part_info.h"
 #include "repair/order_restorer.h"
 #include "repair/reinserted_rows.h"
+#include "router/write_router.h"
 #include "storage/quarantine.h"
 
 namespace waybill {

@@ -2,7 +2,7 @@
 
 #include "repair/quarantine_restore.h"
 #include "repair/row_search.h"
-#include "replica/shard_state.h"
+#include "replica/state/shard_state.h"
 
 namespace waybill {
 namespace {

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "gateway/router.h"
-#include "replica/node_context.h"
+#include "replica/state/node_context.h"
+#include "router/router.h"
 
 namespace waybill {
 

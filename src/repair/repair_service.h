@@ -4,10 +4,10 @@
 #include <memory>
 #include <optional>
 
-#include "gateway/router.h"
 #include "repair/quarantine_restore.h"
 #include "repair/redundancy_checker.h"
 #include "replica/replica_set.h"
+#include "router/router.h"
 
 namespace waybill {
 

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "replica/row_batch.h"
+#include "replica/write/row_batch.h"
 
 namespace waybill {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <string>
 
-#include "gateway/router.h"
-#include "replica/snapshot_provider.h"
+#include "query/snapshot_provider.h"
+#include "router/router.h"
 
 namespace waybill {
 

@@ -4,10 +4,10 @@
 #include <utility>
 #include <vector>
 
-#include "gateway/routing.h"
 #include "part/order_changes.h"
 #include "part/row_order.h"
-#include "replica/row_batch.h"
+#include "replica/write/row_batch.h"
+#include "router/routing.h"
 
 namespace waybill {
 namespace {

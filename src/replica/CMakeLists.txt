@@ -1,1 +1,1 @@
-waybill_add_layer(replica waybill_storage waybill_coordinator)
+waybill_add_layer(replica waybill_coordinator_client waybill_query waybill_storage)

@@ -1,7 +1,7 @@
 // Removes the expired rows that no live replica's reconciler finds.
 #pragma once
 
-#include "replica/shard_state.h"
+#include "replica/state/shard_state.h"
 
 namespace waybill {
 

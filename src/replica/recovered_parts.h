@@ -3,7 +3,7 @@
 #include <set>
 #include <vector>
 
-#include "replica/shard_state.h"
+#include "replica/state/shard_state.h"
 
 namespace waybill {
 

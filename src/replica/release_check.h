@@ -3,8 +3,8 @@
 #include <set>
 #include <vector>
 
-#include "replica/coordinator_session.h"
-#include "replica/shard_state.h"
+#include "replica/peers/coordinator_session.h"
+#include "replica/state/shard_state.h"
 
 namespace waybill {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "replica/merger.h"
-#include "replica/writer.h"
+#include "replica/merge/merger.h"
+#include "replica/write/writer.h"
 
 namespace waybill {
 

@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include "query/snapshot_provider.h"
 #include "replica/replica_lifecycle.h"
-#include "replica/snapshot_provider.h"
 #include "rpc/rpc_server.h"
 
 namespace waybill {

@@ -5,7 +5,8 @@ waybill_add_mutation(unchecked_pages part part_format.cpp
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(waybill_fuzzer EXCLUDE_FROM_ALL ${sources})
 target_link_libraries(waybill_fuzzer PRIVATE
-  mutation_unchecked_pages waybill_gateway waybill_storage waybill_simulated_world ZLIB::ZLIB)
+  mutation_unchecked_pages waybill_coordinator waybill_gateway waybill_storage
+  waybill_simulated_world ZLIB::ZLIB)
 target_link_options(waybill_fuzzer PRIVATE -fsanitize=fuzzer)
 
 # libFuzzer needs the coverage instrumentation.

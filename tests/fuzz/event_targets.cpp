@@ -1,9 +1,9 @@
 // Rows, JSON batches and timestamps.
 #include <algorithm>
 
-#include "event/batch_parser.h"
 #include "event/event_parser.h"
 #include "event/event_renderer.h"
+#include "event/input/batch_parser.h"
 #include "fuzz/fuzz_target.h"
 #include "part/part_builder.h"
 #include "part/part_merger.h"

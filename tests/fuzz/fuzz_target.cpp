@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "event/batch_parser.h"
+#include "event/input/batch_parser.h"
 
 namespace waybill {
 namespace {

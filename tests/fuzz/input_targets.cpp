@@ -1,6 +1,6 @@
 // CSV batches, compressed batches, and the incremental reader of every input format.
-#include "event/batch_parser.h"
 #include "event/event_renderer.h"
+#include "event/input/batch_parser.h"
 #include "fuzz/fuzz_target.h"
 #include "support/encoded_text.h"
 #include "support/record_listing.h"

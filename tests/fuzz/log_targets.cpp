@@ -1,7 +1,7 @@
 // The coordinators' log records and checkpoint pages.
 #include <map>
 
-#include "coordinator/checkpoint.h"
+#include "coordinator/log/checkpoint.h"
 #include "fuzz/fuzz_target.h"
 #include "manifest/used_offsets.h"
 #include "unit/manifest/test_cluster.h"

@@ -1,11 +1,11 @@
 // RPC frames, HTTP requests, cursors and tokens.
 #include <absl/strings/ascii.h>
 
-#include "event/batch_parser.h"
+#include "event/input/batch_parser.h"
 #include "fuzz/fuzz_target.h"
 #include "gateway/cursor.h"
 #include "gateway/gateway.h"
-#include "gateway/http_request_parser.h"
+#include "http/http_request_parser.h"
 #include "rpc/rpc_server.h"
 #include "unit/gateway/raw_http_client.h"
 #include "unit/manifest/test_cluster.h"

@@ -7,10 +7,10 @@
 #include <map>
 
 #include "cli/bench/event_generator.h"
-#include "cli/system.h"
 #include "event/event_renderer.h"
 #include "part/part.h"
 #include "part/part_builder.h"
+#include "process/system.h"
 #include "runtime/posix_file_system.h"
 #include "storage/layout.h"
 

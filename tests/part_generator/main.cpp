@@ -10,11 +10,11 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/local/local_cluster.h"
-#include "cli/tls/tls_files.h"
-#include "coordinator/coordinator_client.h"
+#include "coordinator_client/coordinator_client.h"
 #include "manifest/manifest.h"
 #include "manifest/topology.h"
 #include "part_generator/day_generator.h"
+#include "process/tls_files.h"
 #include "runtime/event_loop.h"
 #include "runtime/tls_runtime.h"
 #include "storage/layout.h"

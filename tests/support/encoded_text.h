@@ -10,7 +10,7 @@
 #include <string>
 #include <string_view>
 
-#include "event/decompressor.h"
+#include "event/input/decompressor.h"
 
 namespace waybill {
 

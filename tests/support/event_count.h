@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "gateway/router.h"
+#include "router/router.h"
 
 namespace waybill {
 

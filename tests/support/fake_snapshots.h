@@ -4,7 +4,7 @@
 #include <bit>
 
 #include "part/part_writer.h"
-#include "replica/snapshot_provider.h"
+#include "query/snapshot_provider.h"
 #include "simulation/world/simulated_disk.h"
 
 namespace waybill {

@@ -7,7 +7,7 @@
 #include <array>
 
 #include "cli/client/input_source.h"
-#include "cli/system.h"
+#include "process/system.h"
 
 namespace waybill {
 

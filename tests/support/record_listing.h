@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "event/event_limits.h"
-#include "event/record_reader.h"
+#include "event/input/record_reader.h"
 
 namespace waybill {
 

@@ -6,8 +6,8 @@
 
 #include "cli/bench/load_driver.h"
 #include "cli/client/export_stream.h"
-#include "cli/output.h"
 #include "common/ids.h"
+#include "process/output.h"
 #include "runtime/event_loop.h"
 
 namespace waybill {

@@ -2,7 +2,7 @@
 
 #include "cli/bench/checker.h"
 #include "cli/bench/latency.h"
-#include "cli/http_client.h"
+#include "http/http_client.h"
 
 namespace waybill {
 

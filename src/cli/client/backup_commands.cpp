@@ -12,8 +12,8 @@
 #include "backup/backup_verification.h"
 #include "cli/client/confirmation.h"
 #include "cli/client/json_members.h"
-#include "cli/run_task.h"
 #include "event/timestamp.h"
+#include "process/run_task.h"
 #include "runtime/posix_file_system.h"
 
 namespace waybill {

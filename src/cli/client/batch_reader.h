@@ -7,7 +7,7 @@
 
 #include "cli/client/input_batch.h"
 #include "cli/client/input_verifier.h"
-#include "event/record_reader.h"
+#include "event/input/record_reader.h"
 
 namespace waybill {
 

@@ -1,6 +1,6 @@
 #include "cli/client/bench_command.h"
 
-#include "cli/system.h"
+#include "process/system.h"
 
 namespace waybill {
 

@@ -5,7 +5,7 @@
 #include <iostream>
 #include <string>
 
-#include "cli/output.h"
+#include "process/output.h"
 
 namespace waybill {
 

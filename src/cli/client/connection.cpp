@@ -7,7 +7,7 @@
 
 #include "cli/key_file.h"
 #include "cli/local/local_cluster.h"
-#include "cli/tls/tls_files.h"
+#include "process/tls_files.h"
 
 namespace waybill {
 namespace {

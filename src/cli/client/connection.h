@@ -7,8 +7,8 @@
 #include <utility>
 #include <vector>
 
-#include "cli/http_client.h"
-#include "cli/output.h"
+#include "http/http_client.h"
+#include "process/output.h"
 
 namespace waybill {
 

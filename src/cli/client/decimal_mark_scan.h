@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "cli/client/input_dialect.h"
-#include "event/record_reader.h"
+#include "event/input/record_reader.h"
 
 namespace waybill {
 

@@ -1,7 +1,7 @@
 #include "cli/client/export.h"
 
 #include "cli/client/export_stream.h"
-#include "cli/run_task.h"
+#include "process/run_task.h"
 
 namespace waybill {
 namespace {

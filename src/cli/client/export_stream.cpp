@@ -7,7 +7,7 @@
 
 #include "event/event_limits.h"
 #include "gateway/cursor.h"
-#include "gateway/http_message.h"
+#include "http/http_message.h"
 #include "runtime/signal.h"
 
 namespace waybill {

@@ -1,6 +1,6 @@
 #include "cli/client/get.h"
 
-#include "cli/run_task.h"
+#include "process/run_task.h"
 
 namespace waybill {
 namespace {

@@ -14,8 +14,8 @@
 #include "cli/client/ingest_report.h"
 #include "cli/client/tie_keys.h"
 #include "cli/client/unsent_input.h"
-#include "cli/run_task.h"
-#include "gateway/http_message.h"
+#include "http/http_message.h"
+#include "process/run_task.h"
 
 namespace waybill {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "cli/client/connection.h"
-#include "event/csv_escapes.h"
-#include "event/csv_values.h"
+#include "event/input/csv_escapes.h"
+#include "event/input/csv_values.h"
 
 namespace waybill {
 

@@ -9,7 +9,7 @@
 #include "cli/client/batch_outcome.h"
 #include "cli/client/input_batch.h"
 #include "cli/client/unsent_input.h"
-#include "cli/output.h"
+#include "process/output.h"
 
 namespace waybill {
 

@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "event/record.h"
+#include "event/input/record.h"
 
 namespace waybill {
 

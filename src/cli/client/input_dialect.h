@@ -3,9 +3,9 @@
 #include <optional>
 
 #include "common/bytes.h"
-#include "event/csv_escapes.h"
-#include "event/csv_values.h"
-#include "event/record.h"
+#include "event/input/csv_escapes.h"
+#include "event/input/csv_values.h"
+#include "event/input/record.h"
 
 namespace waybill {
 

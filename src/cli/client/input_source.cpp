@@ -12,7 +12,7 @@
 #include <tuple>
 
 #include "cli/client/input_spool.h"
-#include "cli/system.h"
+#include "process/system.h"
 #include "runtime/file_lease.h"
 
 namespace waybill {

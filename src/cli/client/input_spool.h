@@ -6,8 +6,8 @@
 #include <string>
 #include <string_view>
 
-#include "cli/system.h"
 #include "common/bytes.h"
+#include "process/system.h"
 
 namespace waybill {
 

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <string>
 
-#include "cli/output.h"
+#include "process/output.h"
 
 namespace waybill {
 

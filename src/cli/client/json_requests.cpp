@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/run_task.h"
+#include "process/run_task.h"
 
 namespace waybill {
 namespace {

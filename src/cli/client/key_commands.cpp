@@ -10,8 +10,8 @@
 #include "cli/coordinator_call.h"
 #include "cli/key_file.h"
 #include "cli/local/local_cluster.h"
-#include "gateway/key_json.h"
-#include "gateway/key_text.h"
+#include "gateway/auth/key_text.h"
+#include "gateway/json/key_json.h"
 
 namespace waybill {
 namespace {

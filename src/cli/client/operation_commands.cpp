@@ -6,7 +6,7 @@
 #include "cli/client/json_members.h"
 #include "cli/client/json_requests.h"
 #include "cli/client/operation_text.h"
-#include "cli/run_task.h"
+#include "process/run_task.h"
 #include "runtime/backoff.h"
 
 namespace waybill {

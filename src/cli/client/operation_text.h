@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "cli/output.h"
+#include "process/output.h"
 
 namespace waybill {
 

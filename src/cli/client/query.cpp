@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "cli/client/where_flag.h"
-#include "cli/run_task.h"
 #include "event/json_text.h"
-#include "gateway/http_message.h"
+#include "http/http_message.h"
+#include "process/run_task.h"
 #include "query/field_path.h"
 
 namespace waybill {

@@ -7,8 +7,8 @@
 #include <nlohmann/json.hpp>
 
 #include "event/event_parser.h"
+#include "event/input/marked_csv.h"
 #include "event/json_text.h"
-#include "event/marked_csv.h"
 #include "query/field_path.h"
 #include "query/query_limits.h"
 

@@ -5,7 +5,7 @@
 #include "cli/client/confirmation.h"
 #include "cli/client/json_members.h"
 #include "cli/client/json_requests.h"
-#include "gateway/retention_json.h"
+#include "gateway/json/retention_json.h"
 
 namespace waybill {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "cli/client/json_members.h"
 #include "cli/client/json_requests.h"
-#include "gateway/settings_json.h"
+#include "gateway/json/settings_json.h"
 
 namespace waybill {
 namespace {

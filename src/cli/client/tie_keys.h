@@ -7,7 +7,7 @@
 #include <string_view>
 #include <utility>
 
-#include "event/batch_parser.h"
+#include "event/input/batch_parser.h"
 
 namespace waybill {
 

@@ -10,7 +10,7 @@
 #include <filesystem>
 
 #include "cli/client/input_spool.h"
-#include "cli/output.h"
+#include "process/output.h"
 
 namespace waybill {
 namespace {

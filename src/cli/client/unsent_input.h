@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "cli/client/batch_reader.h"
-#include "cli/system.h"
+#include "process/system.h"
 
 namespace waybill {
 

@@ -8,7 +8,7 @@
 #include "cli/coordinator_call.h"
 #include "cli/local/local_cluster.h"
 #include "coordinator/offline_finalize.h"
-#include "gateway/upgrade_json.h"
+#include "gateway/json/upgrade_json.h"
 #include "manifest/upgrade_rules.h"
 
 namespace waybill {

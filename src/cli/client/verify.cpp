@@ -7,7 +7,7 @@
 #include "cli/client/job_polling.h"
 #include "cli/client/json_members.h"
 #include "cli/client/json_requests.h"
-#include "cli/run_task.h"
+#include "process/run_task.h"
 
 namespace waybill {
 namespace {

@@ -2,7 +2,7 @@
 #include "cli/client/accept_loss.h"
 #include "cli/client/backup_commands.h"
 #include "cli/flags/client_command.h"
-#include "coordinator/operations/backup_status.h"
+#include "coordinator/backup/backup_status.h"
 
 namespace waybill {
 namespace {

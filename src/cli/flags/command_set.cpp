@@ -7,9 +7,9 @@
 
 #include "cli/flags/command_line.h"
 #include "cli/flags/config_file.h"
-#include "cli/system.h"
 #include "common/log.h"
 #include "common/version.h"
+#include "process/system.h"
 
 namespace waybill {
 namespace {

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "cli/output.h"
+#include "process/output.h"
 #include "runtime/clock.h"
 
 namespace waybill {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "cli/system.h"
+#include "process/system.h"
 
 namespace waybill {
 namespace {

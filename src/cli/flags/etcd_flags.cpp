@@ -1,7 +1,7 @@
 // The flags of etcd and coordinator replace.
-#include "cli/etcd/launcher.h"
-#include "cli/etcd/replace_coordinator.h"
+#include "cli/client/replace_coordinator.h"
 #include "cli/flags/tls_flags.h"
+#include "server/etcd_launcher/launcher.h"
 
 namespace waybill {
 namespace {

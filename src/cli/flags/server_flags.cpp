@@ -3,8 +3,8 @@
 #include "cli/flags/tls_flags.h"
 #include "cli/init.h"
 #include "cli/recover.h"
-#include "cli/servers.h"
 #include "manifest/placement.h"
+#include "server/servers.h"
 
 namespace waybill {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/flags/command_set.h"
-#include "cli/tls/server_tls.h"
+#include "process/server_tls.h"
 
 namespace waybill {
 

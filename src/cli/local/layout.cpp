@@ -7,9 +7,9 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
-#include "cli/system.h"
 #include "common/url.h"
 #include "manifest/registration.h"
+#include "process/system.h"
 
 namespace waybill {
 

@@ -9,7 +9,6 @@
 #include <filesystem>
 #include <iterator>
 
-#include "cli/etcd/etcd_version.h"
 #include "cli/flags/config_file.h"
 #include "cli/init.h"
 #include "cli/key_file.h"
@@ -17,8 +16,9 @@
 #include "cli/local/local_tls.h"
 #include "cli/local/readiness.h"
 #include "common/bytes.h"
-#include "gateway/key_text.h"
+#include "gateway/auth/key_text.h"
 #include "node/node.h"
+#include "server/etcd_launcher/etcd_version.h"
 
 namespace waybill {
 namespace {

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "cli/local/layout.h"
-#include "cli/local/process.h"
-#include "cli/system.h"
+#include "process/process.h"
+#include "process/system.h"
 
 namespace waybill {
 

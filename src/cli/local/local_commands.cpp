@@ -7,11 +7,11 @@
 
 #include "cli/client/upgrade_commands.h"
 #include "cli/local/readiness.h"
-#include "cli/session.h"
-#include "cli/system.h"
-#include "cli/tls/tls_files.h"
-#include "coordinator/etcd_admin.h"
-#include "gateway/upgrade_json.h"
+#include "etcd/etcd_admin.h"
+#include "gateway/json/upgrade_json.h"
+#include "process/session.h"
+#include "process/system.h"
+#include "process/tls_files.h"
 
 namespace waybill {
 namespace {

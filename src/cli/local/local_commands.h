@@ -7,7 +7,7 @@
 
 #include "cli/local/local_cluster.h"
 #include "cli/local/rolling_restart.h"
-#include "cli/output.h"
+#include "process/output.h"
 
 namespace waybill {
 

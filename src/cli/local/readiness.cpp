@@ -4,15 +4,15 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/client/json_members.h"
-#include "cli/etcd/member_directory.h"
-#include "cli/http_client.h"
-#include "cli/run_task.h"
 #include "common/url.h"
-#include "coordinator/coordinator_client.h"
-#include "coordinator/etcd_log.h"
-#include "gateway/cluster_json.h"
+#include "coordinator/log/etcd_log.h"
+#include "coordinator_client/coordinator_client.h"
+#include "gateway/json/cluster_json.h"
+#include "http/http_client.h"
 #include "manifest/topology.h"
 #include "manifest/upgrade_rules.h"
+#include "process/run_task.h"
+#include "server/etcd_launcher/member_directory.h"
 
 namespace waybill {
 namespace {

@@ -9,13 +9,13 @@
 
 #include "cli/local/local_cluster.h"
 #include "cli/local/readiness.h"
-#include "cli/output.h"
-#include "cli/run_task.h"
-#include "cli/tls/tls_files.h"
-#include "coordinator/handover.h"
-#include "coordinator/stop_survey.h"
+#include "coordinator/failover/handover.h"
+#include "coordinator_client/stop_survey.h"
 #include "manifest/topology.h"
 #include "manifest/upgrade_rules.h"
+#include "process/output.h"
+#include "process/run_task.h"
+#include "process/tls_files.h"
 
 namespace waybill {
 namespace {

@@ -7,7 +7,7 @@
 #include <filesystem>
 #include <set>
 
-#include "cli/tls/tls_files.h"
+#include "process/tls_files.h"
 
 namespace waybill {
 namespace {

@@ -10,8 +10,8 @@
 #include <string>
 #include <vector>
 
-#include "cli/system.h"
 #include "cli/tls/issuer.h"
+#include "process/system.h"
 
 namespace waybill {
 

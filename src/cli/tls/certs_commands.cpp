@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/tls/tls_files.h"
+#include "process/tls_files.h"
 
 namespace waybill {
 namespace {

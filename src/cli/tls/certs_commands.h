@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "cli/output.h"
 #include "cli/tls/authority_directory.h"
+#include "process/output.h"
 
 namespace waybill {
 

@@ -2,9 +2,9 @@
 
 #include "common/hash.h"
 #include "common/log.h"
+#include "coordinator/backup/backup_status.h"
 #include "coordinator/operations/abandoned_moves.h"
 #include "coordinator/operations/admission.h"
-#include "coordinator/operations/backup_status.h"
 #include "coordinator/operations/operation_queries.h"
 #include "coordinator/operations/scheduler.h"
 #include "coordinator/operations/step_planner.h"

@@ -3,9 +3,9 @@
 #include <map>
 #include <optional>
 
+#include "coordinator/backup/backup_monitor.h"
+#include "coordinator/backup/backup_run.h"
 #include "coordinator/node_tracker.h"
-#include "coordinator/operations/backup_monitor.h"
-#include "coordinator/operations/backup_run.h"
 #include "coordinator/operations/layout.h"
 #include "coordinator/operations/outage_monitor.h"
 #include "coordinator/operations/progress.h"

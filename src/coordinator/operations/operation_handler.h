@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/dispatcher.h"
+#include "coordinator/failover/dispatcher.h"
 #include "coordinator/operations/operation_driver.h"
 #include "coordinator/request_handler.h"
 #include "coordinator/retention_driver.h"

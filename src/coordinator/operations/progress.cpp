@@ -1,6 +1,6 @@
 #include "coordinator/operations/progress.h"
 
-#include "coordinator/operations/backup_status.h"
+#include "coordinator/backup/backup_status.h"
 #include "coordinator/operations/operation_queries.h"
 
 namespace waybill {

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "coordinator/backup/backup_status.h"
 #include "coordinator/operations/abandoned_moves.h"
-#include "coordinator/operations/backup_status.h"
 #include "coordinator/operations/move_step.h"
 #include "coordinator/operations/operation_queries.h"
 #include "coordinator/operations/rebalance_planner.h"

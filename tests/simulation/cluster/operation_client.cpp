@@ -1,6 +1,6 @@
 #include "simulation/cluster/operation_client.h"
 
-#include "coordinator/stop_survey.h"
+#include "coordinator_client/stop_survey.h"
 
 namespace waybill {
 namespace {

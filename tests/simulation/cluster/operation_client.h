@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/coordinator_client.h"
+#include "coordinator_client/coordinator_client.h"
 #include "simulation/cluster/operation_checker.h"
 
 namespace waybill {

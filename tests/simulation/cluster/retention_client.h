@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/coordinator_client.h"
+#include "coordinator_client/coordinator_client.h"
 #include "simulation/cluster/simulated_cluster.h"
 
 namespace waybill {

@@ -1,6 +1,6 @@
 #include "simulation/cluster/simulated_cluster.h"
 
-#include "coordinator/coordinator_client.h"
+#include "coordinator_client/coordinator_client.h"
 #include "simulation/cluster/disk_inspector.h"
 
 namespace waybill {

@@ -3,7 +3,7 @@
 
 #include <string_view>
 
-#include "coordinator/coordination_log.h"
+#include "coordinator/log/coordination_log.h"
 #include "rpc/frame.h"
 
 namespace waybill {

@@ -9,7 +9,7 @@
 #include <memory>
 #include <string>
 
-#include "coordinator/coordination_log.h"
+#include "coordinator/log/coordination_log.h"
 #include "previous_release/coordinator/coordination_log.h"
 #include "previous_release/runtime/runtime.h"
 #include "runtime/runtime.h"

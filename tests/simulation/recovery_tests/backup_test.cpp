@@ -3,7 +3,7 @@
 
 #include "backup/backup_locks.h"
 #include "backup/backup_reader.h"
-#include "coordinator/operations/backup_task_client.h"
+#include "coordinator/backup/backup_task_client.h"
 #include "simulation/recovery_tests/operation_fixture.h"
 
 namespace waybill {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "manifest/proto_conversion.h"
-#include "replica/write_receipts.h"
+#include "replica/write/write_receipts.h"
 #include "simulation/recovery_tests/operation_fixture.h"
 
 namespace waybill {

@@ -5,7 +5,7 @@
 #include <functional>
 #include <map>
 
-#include "coordinator/coordination_log.h"
+#include "coordinator/log/coordination_log.h"
 #include "simulation/world/world.h"
 
 namespace waybill {

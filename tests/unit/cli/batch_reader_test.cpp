@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "event/batch_parser.h"
+#include "event/input/batch_parser.h"
 #include "support/encoded_text.h"
 #include "support/input_sources.h"
 

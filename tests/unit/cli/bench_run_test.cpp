@@ -6,7 +6,7 @@
 #include <sstream>
 
 #include "cli/bench/load_driver.h"
-#include "gateway/http_server.h"
+#include "http/http_server.h"
 #include "simulation/world/world.h"
 
 namespace waybill {

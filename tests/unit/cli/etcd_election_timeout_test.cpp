@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "cli/etcd/election_observer.h"
-#include "cli/etcd/election_timeout.h"
+#include "server/etcd_launcher/election_observer.h"
+#include "server/etcd_launcher/election_timeout.h"
 
 namespace waybill {
 namespace {

@@ -5,7 +5,7 @@
 #include <bit>
 #include <numeric>
 
-#include "cli/etcd/launch_plan.h"
+#include "server/etcd_launcher/launch_plan.h"
 #include "unit/cli/etcd_test_members.h"
 
 namespace waybill {

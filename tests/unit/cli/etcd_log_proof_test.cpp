@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "cli/etcd/log_proof.h"
 #include "manifest/proto_conversion.h"
+#include "server/etcd_launcher/log_proof.h"
 
 namespace waybill {
 namespace {

@@ -5,8 +5,8 @@
 #include <boost/crc.hpp>
 #include <filesystem>
 
-#include "cli/etcd/member_directory.h"
-#include "cli/system.h"
+#include "process/system.h"
+#include "server/etcd_launcher/member_directory.h"
 #include "support/temporary_directory.h"
 
 namespace waybill {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "cli/etcd/replacement_plan.h"
+#include "cli/client/replacement_plan.h"
 #include "unit/cli/etcd_test_members.h"
 
 namespace waybill {

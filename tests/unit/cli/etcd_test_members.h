@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/etcd_admin.h"
+#include "etcd/etcd_admin.h"
 
 namespace waybill {
 

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "gateway/cursor.h"
-#include "gateway/http_server.h"
+#include "http/http_server.h"
 #include "simulation/world/world.h"
 
 namespace waybill {

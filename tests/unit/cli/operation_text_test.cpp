@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/bytes.h"
-#include "gateway/operation_json.h"
+#include "gateway/json/operation_json.h"
 
 namespace waybill {
 namespace {

@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "cli/client/input_spool.h"
-#include "event/batch_parser.h"
+#include "event/input/batch_parser.h"
 #include "support/encoded_text.h"
 #include "support/input_sources.h"
 #include "support/temporary_directory.h"

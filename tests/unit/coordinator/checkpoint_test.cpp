@@ -1,4 +1,4 @@
-#include "coordinator/checkpoint.h"
+#include "coordinator/log/checkpoint.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "coordinator/checkpoint.h"
+#include "coordinator/log/checkpoint.h"
 #include "unit/manifest/test_cluster.h"
 
 namespace waybill {

@@ -1,4 +1,4 @@
-#include "coordinator/cluster_clock.h"
+#include "coordinator_client/cluster_clock.h"
 
 #include <gtest/gtest.h>
 

@@ -6,7 +6,7 @@
 #include <map>
 
 #include "coordinator/coordinator.h"
-#include "coordinator/coordinator_client.h"
+#include "coordinator_client/coordinator_client.h"
 #include "manifest/cluster_state.h"
 #include "simulation/world/simulated_log.h"
 #include "unit/manifest/request_factory.h"

@@ -1,5 +1,5 @@
 // Runs against real etcd processes.
-#include "coordinator/etcd_log.h"
+#include "coordinator/log/etcd_log.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -8,7 +8,7 @@
 
 #include "common/bytes.h"
 #include "common/hash.h"
-#include "coordinator/etcd_client.h"
+#include "etcd/etcd_client.h"
 #include "proto/etcd.pb.h"
 #include "runtime/event_loop.h"
 #include "support/etcd_cluster.h"

@@ -1,7 +1,7 @@
 // Forks and regressions of the log.
 #include <gmock/gmock.h>
 
-#include "coordinator/log_follower.h"
+#include "coordinator/log/log_follower.h"
 #include "unit/coordinator/coordinator_fixture.h"
 
 namespace waybill {

@@ -1,10 +1,10 @@
-#include "coordinator/host_selection.h"
+#include "coordinator/failover/host_selection.h"
 
 #include <gtest/gtest.h>
 
 #include <array>
 
-#include "coordinator/probe_latency.h"
+#include "coordinator/log/probe_latency.h"
 
 namespace waybill {
 namespace {

@@ -1,4 +1,4 @@
-#include "coordinator/log_confirmation.h"
+#include "coordinator/log/log_confirmation.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "coordinator/log_follower.h"
+#include "coordinator/log/log_follower.h"
 
 #include "unit/coordinator/coordinator_fixture.h"
 

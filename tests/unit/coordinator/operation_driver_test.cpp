@@ -2,8 +2,8 @@
 
 #include <array>
 
-#include "coordinator/process_probe.h"
-#include "coordinator/stop_survey.h"
+#include "coordinator_client/process_probe.h"
+#include "coordinator_client/stop_survey.h"
 #include "rpc/rpc_server.h"
 #include "unit/coordinator/coordinator_fixture.h"
 #include "unit/coordinator/operation_model.h"

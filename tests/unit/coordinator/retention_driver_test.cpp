@@ -3,7 +3,7 @@
 #include <optional>
 #include <set>
 
-#include "coordinator/retention_checks.h"
+#include "coordinator_client/retention_checks.h"
 #include "manifest/retention.h"
 #include "unit/coordinator/coordinator_fixture.h"
 

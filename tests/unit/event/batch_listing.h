@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "event/batch_parser.h"
+#include "event/input/batch_parser.h"
 
 namespace waybill {
 

@@ -1,4 +1,4 @@
-#include "event/batch_parser.h"
+#include "event/input/batch_parser.h"
 
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>

@@ -1,11 +1,11 @@
-#include "event/csv_escapes.h"
+#include "event/input/csv_escapes.h"
 
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
 #include <rapidcheck.h>
 
-#include "event/batch_parser.h"
+#include "event/input/batch_parser.h"
 #include "event/json_text.h"
 
 namespace waybill {

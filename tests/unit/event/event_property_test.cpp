@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "event/batch_parser.h"
 #include "event/event_renderer.h"
+#include "event/input/batch_parser.h"
 
 namespace waybill {
 namespace {

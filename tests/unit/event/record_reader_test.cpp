@@ -1,4 +1,4 @@
-#include "event/record_reader.h"
+#include "event/input/record_reader.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "event/spreadsheet_damage.h"
+#include "event/input/spreadsheet_damage.h"
 
 #include <gtest/gtest.h>
 

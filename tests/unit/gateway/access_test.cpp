@@ -5,8 +5,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "gateway/auth/key_text.h"
 #include "gateway/gateway.h"
-#include "gateway/key_text.h"
 #include "gateway/routes.h"
 #include "unit/gateway/raw_http_client.h"
 #include "unit/manifest/test_cluster.h"

@@ -1,4 +1,4 @@
-#include "gateway/cluster_json.h"
+#include "gateway/json/cluster_json.h"
 
 #include <gtest/gtest.h>
 

@@ -5,7 +5,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-#include "gateway/http_server.h"
+#include "http/http_server.h"
 #include "runtime/event_loop.h"
 #include "support/reserved_port.h"
 

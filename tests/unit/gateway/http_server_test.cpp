@@ -1,4 +1,4 @@
-#include "gateway/http_server.h"
+#include "http/http_server.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -8,7 +8,7 @@
 
 #include <deque>
 
-#include "gateway/http_request_parser.h"
+#include "http/http_request_parser.h"
 #include "unit/gateway/raw_http_client.h"
 
 namespace waybill {

@@ -1,4 +1,4 @@
-#include "gateway/retention_json.h"
+#include "gateway/json/retention_json.h"
 
 #include <gmock/gmock.h>
 

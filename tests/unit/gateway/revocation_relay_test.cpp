@@ -1,4 +1,4 @@
-#include "gateway/revocation_relay.h"
+#include "gateway/auth/revocation_relay.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // A router with fake replicas.
 #pragma once
 
-#include "gateway/router.h"
+#include "router/router.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

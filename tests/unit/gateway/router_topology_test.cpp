@@ -5,7 +5,7 @@
 #include <deque>
 #include <set>
 
-#include "gateway/router.h"
+#include "router/router.h"
 #include "rpc/rpc_server.h"
 #include "simulation/world/world.h"
 #include "support/event_count.h"

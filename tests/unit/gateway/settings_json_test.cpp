@@ -1,4 +1,4 @@
-#include "gateway/settings_json.h"
+#include "gateway/json/settings_json.h"
 
 #include <gmock/gmock.h>
 

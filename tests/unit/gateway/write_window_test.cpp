@@ -1,10 +1,10 @@
-#include "gateway/write_window.h"
+#include "router/write_window.h"
 
 #include <gtest/gtest.h>
 
 #include <deque>
 
-#include "gateway/retry_pacer.h"
+#include "http/retry_pacer.h"
 
 namespace waybill {
 namespace {

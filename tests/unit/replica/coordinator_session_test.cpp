@@ -1,5 +1,5 @@
 // A node with two shards, and a coordinator that refuses what concerns the second.
-#include "replica/coordinator_session.h"
+#include "replica/peers/coordinator_session.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "replica/duplicate_checker.h"
+#include "replica/write/duplicate_checker.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "replica/log_history.h"
+#include "replica/state/log_history.h"
 
 #include <gtest/gtest.h>
 

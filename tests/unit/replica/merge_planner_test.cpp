@@ -1,8 +1,8 @@
-#include "replica/merge_planner.h"
+#include "replica/merge/merge_planner.h"
 
 #include <gmock/gmock.h>
 
-#include "replica/merge_failures.h"
+#include "replica/merge/merge_failures.h"
 
 namespace waybill {
 namespace {

@@ -1,4 +1,4 @@
-#include "replica/reconciliation_plan.h"
+#include "replica/transfer/reconciliation_plan.h"
 
 #include <gmock/gmock.h>
 

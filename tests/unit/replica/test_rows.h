@@ -3,7 +3,7 @@
 #include <initializer_list>
 
 #include "common/version.h"
-#include "replica/row_batch.h"
+#include "replica/write/row_batch.h"
 #include "support/formats.h"
 
 namespace waybill {

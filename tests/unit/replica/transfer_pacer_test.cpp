@@ -1,4 +1,4 @@
-#include "replica/transfer_pacer.h"
+#include "replica/transfer/transfer_pacer.h"
 
 #include <gtest/gtest.h>
 

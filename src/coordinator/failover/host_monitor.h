@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "coordinator/failover/host_selection.h"
+#include "coordinator/log/probe_latency.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+
+namespace waybill {
+
+// Calls the other coordinators continuously, which measures the round trips and fetches their
+// measurements. The pending calls also make the RpcClient detect a paused appender as early as its
+// callers do, and not only after they have turned to this coordinator.
+class HostMonitor {
+ public:
+  // Fills everything but coordinator_id, network and loop_delay.
+  using ReportSource = std::function<void(proto::ControlHostReport&)>;
+
+  HostMonitor(Clock& clock, RpcClient& rpc, std::string address, ReportSource fill_report);
+
+  void AddMethods(RpcServer& server);
+  void Start() { tasks_.Spawn(MonitorLoopDelay()); }
+  void ObserveTopology(const proto::Topology& topology);
+
+  // This host, followed by those that have reported recently.
+  std::vector<ControlHost> ListHosts() const;
+  // Marks the slow ones among the coordinators that status lists.
+  void FillClusterStatus(proto::ClusterStatusResponse& status) const;
+
+ private:
+  struct Peer {
+    std::string address;
+    ProbeLatency round_trip;
+    uint64_t retransmission_count = 0;
+    std::deque<TimePoint> loss_times;  // Of the recent calls that needed a retransmission.
+    proto::ControlHostReport report;
+    TimePoint report_expiry_time = TimePoint::min();
+    TaskScope calls;
+  };
+
+  std::optional<proto::LatencyRange> ComputeNetworkLatency() const;
+  proto::ControlHostReport MakeReport() const;
+  Task<StatusOr<proto::ControlHostReport>> HandleReportRequest() const;
+  Task<> MonitorPeer(Peer& peer);
+  Task<> MonitorLoopDelay();
+  void RecordLoss(Peer& peer);
+
+  Clock& clock_;
+  RpcClient& rpc_;
+  const std::string address_;
+  const ReportSource fill_report_;
+  NodeId own_id_ = 0;
+  ProbeLatency loop_delay_;
+  std::map<NodeId, Peer> peers_;
+  TaskScope tasks_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,1 @@
+waybill_add_layer(coordinator_client waybill_health waybill_rpc)

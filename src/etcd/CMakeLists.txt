@@ -1,0 +1,1 @@
+waybill_add_layer(etcd waybill_runtime waybill_proto PkgConfig::grpc)

@@ -1,0 +1,146 @@
+#include "event/event_renderer.h"
+#include "gateway/cursor.h"
+#include "gateway/endpoints.h"
+#include "gateway/read_request.h"
+#include "part/row_order.h"
+#include "router/response_rows.h"
+
+namespace waybill {
+namespace {
+
+// Renders the rows that follow start, if it is set, as NDJSON.
+StatusOr<std::string> RenderLines(std::string_view row_bytes,
+                                  const std::optional<ExportPosition>& start) {
+  ASSIGN_OR_RETURN(const std::vector<RowView> rows, ParseResponseRows(row_bytes));
+  auto row = rows.begin();
+  while (start && row != rows.end() && !start->Precedes(*row)) ++row;
+  std::string lines = MakeJsonBuffer(row_bytes, rows.size());
+  for (; row != rows.end(); ++row) {
+    AppendEventJson(*row, lines);
+    lines += '\n';
+  }
+  return lines;
+}
+
+class ExportStream final : public BodyStream {
+ public:
+  ExportStream(EndpointCall& call, proto::ExportRequest request,
+               std::optional<ExportPosition> start, Reservation reservation)
+      : workers_(call.runtime.workers),
+        router_(call.router),
+        clock_(call.runtime.clock),
+        accepts_progress_(call.request.accepts_progress),
+        next_request_(std::move(request)),
+        start_(std::move(start)),
+        reservation_(std::move(reservation)) {}
+
+  // Fetches the page that the next ReadChunk returns. If the client accepts progress bytes, a slow
+  // fetch continues in the background, and the page is empty meanwhile.
+  Task<Status> FetchPage() {
+    if (!fetch_result_) tasks_.Spawn(StoreFetchResult(fetch_result_.emplace()));
+    if (accepts_progress_ &&
+        !co_await fetch_result_->WaitUntil(clock_, clock_.GetTime() + kMaxSilenceDuration)) {
+      lines_.emplace();
+      co_return OkStatus();
+    }
+    StatusOr<std::string> lines = co_await fetch_result_->TakeValue();
+    fetch_result_.reset();
+    CO_ASSIGN_OR_RETURN(lines_, std::move(lines));
+    co_return OkStatus();
+  }
+
+  // Whether the fetched page has no line, and another page follows.
+  bool IsPageSkippable() const { return lines_->empty() && next_request_; }
+
+  Task<StatusOr<std::optional<std::string>>> ReadChunk() override {
+    if (!lines_ && (next_request_ || fetch_result_)) CO_RETURN_IF_ERROR(co_await FetchPage());
+    co_return std::exchange(lines_, std::nullopt);
+  }
+
+ private:
+  Task<> StoreFetchResult(Future<StatusOr<std::string>> result) {
+    result.SetValue(co_await FetchLines());
+  }
+
+  Task<StatusOr<std::string>> FetchLines() {
+    CO_ASSIGN_OR_RETURN(proto::ExportResponse page,
+                        co_await router_.ReadExportPage(std::move(*next_request_)));
+    next_request_.reset();
+    if (page.has_next()) next_request_ = std::move(*page.mutable_next());
+    // Rendering a page on the event loop would delay acknowledgements by milliseconds.
+    co_return co_await RunOnWorker(workers_, Lane::kCompute,
+                                   [rows = std::move(*page.mutable_rows()), start = start_] {
+                                     return RenderLines(rows, start);
+                                   });
+  }
+
+  WorkerPool& workers_;
+  Router& router_;
+  Clock& clock_;
+  bool accepts_progress_;
+  std::optional<proto::ExportRequest> next_request_;
+  std::optional<ExportPosition> start_;
+  std::optional<std::string> lines_;
+  std::optional<Future<StatusOr<std::string>>> fetch_result_;
+  Reservation reservation_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+EndpointResult ExportEvents(EndpointCall& call) {
+  if (!call.request.accepts_chunks && !call.request.accepts_progress) {
+    co_return MakeError(
+        StatusCode::kInvalidArgument,
+        "an HTTP/1.0 response has no terminator, so a broken export would look complete; use "
+        "HTTP/1.1 (in nginx, proxy_http_version 1.1), run `waybill export`, or send the header "
+        "{}: 1 and require the final carriage return",
+        kProgressHeaderName);
+  }
+  proto::ExportRequest request;
+  CO_RETURN_IF_ERROR(LoadReadOptions(call, *request.mutable_options()));
+  const Status feature_status = call.router.GetTopology()->CheckFeature(kOrderStampFeature);
+  const bool has_timeline_order = feature_status.ok();
+  request.set_has_timeline_order(has_timeline_order);
+  HashRange hash_range;
+  std::optional<ExportPosition> start;
+  if (const std::string* const cursor = call.parameters.FindValue("cursor")) {
+    CO_ASSIGN_OR_RETURN(start, ParseExportCursor(*cursor));
+    hash_range.first = HashShipmentId(start->shipment_id);
+    if (has_timeline_order) {
+      start->FillTimelineOrderRequest(request);
+      start.reset();
+    } else if (start->has_timeline_order) {
+      co_return AddContext(feature_status, "a cursor of format e2");
+    } else {
+      request.set_after_row(start->MakePrecedingRow());
+    }
+  }
+  ToProto(hash_range, request.mutable_hash_range());
+
+  Reservation reservation;
+  if (!reservation.TryGrow(call.export_budget, 1)) {
+    co_return MakeError(StatusCode::kResourceExhausted,
+                        "this node is already serving its limit of {} exports", kMaxExportCount);
+  }
+  auto stream = std::make_unique<ExportStream>(call, std::move(request), std::move(start),
+                                               std::move(reservation));
+  // Before the status line is sent, a failure can still be an ordinary error response.
+  // Without a first byte, a body that breaks off could look like an empty result behind a proxy.
+  const bool needs_first_line = call.request.method != "HEAD" && !call.request.accepts_progress;
+  do {
+    CO_RETURN_IF_ERROR(co_await stream->FetchPage());
+  } while (needs_first_line && stream->IsPageSkippable());
+  ServerResponse response{.content_type = kNdjsonMediaType, .stream = std::move(stream)};
+  response.extra_headers = fmt::format("{}: {}\r\n", kExportFormatHeaderName,
+                                       has_timeline_order ? kTimelineOrderFormat : kRowOrderFormat);
+  // By default nginx would withhold the first lines and the progress bytes.
+  response.extra_headers += "X-Accel-Buffering: no\r\n";
+  // It announces the end byte, in case the body breaks off before its first byte.
+  if (call.request.accepts_progress) {
+    response.extra_headers += fmt::format("{}: 1\r\n", kProgressHeaderName);
+  }
+  co_return response;
+}
+
+}  // namespace waybill

@@ -1,0 +1,138 @@
+// POST /v1/query: filtered scans and aggregates.
+#include "event/event_renderer.h"
+#include "gateway/cursor.h"
+#include "gateway/endpoints.h"
+#include "gateway/query_body.h"
+#include "gateway/query_field_check.h"
+#include "gateway/read_request.h"
+#include "part/row_order.h"
+#include "query/query_job.h"
+#include "query/query_scheduler.h"
+#include "router/read_continuation.h"
+
+namespace waybill {
+namespace {
+
+template <typename Request>
+Request MakeRequest(const QueryBody& body) {
+  Request request;
+  *request.mutable_options() = body.options;
+  *request.mutable_filter() = body.filter;
+  return request;
+}
+
+StatusOr<proto::ScanRequest> MakeScanRequest(const EndpointCall& call, const QueryBody& body) {
+  const Parameters& parameters = call.parameters;
+  auto request = MakeRequest<proto::ScanRequest>(body);
+  ASSIGN_OR_RETURN(const bool is_descending, parameters.GetChoice("order", {"asc", "desc"}));
+  request.set_is_descending(is_descending);
+  ASSIGN_OR_RETURN(const auto limit, parameters.GetInteger("limit", 1, kMaxPageRowCount));
+  request.set_max_row_count(limit.value_or(kDefaultPageRowCount));
+  request.set_max_byte_count(kMaxPageBytes);
+  if (const std::string* const cursor = parameters.FindValue("cursor")) {
+    std::string_view position = *cursor;
+    ASSIGN_OR_RETURN(const LogIndex version, ConsumeCursorToken(position, call.cluster_id));
+    request.set_after_tie_count(ConsumeTieCount(position));
+    const std::string_view prefix = GetCursorPrefix(body.filter.matching());
+    if (!position.starts_with(prefix)) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "cursor {} is not a next_cursor of a query; start again without a cursor",
+                       QuoteText(*cursor));
+    }
+    position.remove_prefix(prefix.size());
+    ASSIGN_OR_RETURN(const ScanKey after, ParseScanCursor(position, is_descending));
+    ToProto(after, request.mutable_after());
+    RequireNewestVersion(version, *request.mutable_options());
+  }
+  return request;
+}
+
+StatusOr<proto::AggregateRequest> MakeAggregateRequest(const Parameters& parameters,
+                                                       const QueryBody& body) {
+  for (const std::string_view name : {"limit", "cursor", "order"}) {
+    if (parameters.FindValue(name) == nullptr) continue;
+    return MakeError(StatusCode::kInvalidArgument,
+                     R"(parameter "{}" applies only to a query without "group_by" and )"
+                     R"("aggregates"; an aggregate query returns all of its groups)",
+                     name);
+  }
+  auto request = MakeRequest<proto::AggregateRequest>(body);
+  *request.mutable_grouping() = *body.grouping;
+  return request;
+}
+
+StatusOr<std::string> RenderPage(const RowPage& page, std::string_view cursor_prefix,
+                                 std::string_view cursor_suffix) {
+  std::string json = R"({"events":[)";
+  for (const auto& [key, row] : page.GetRows()) {
+    if (json.back() != '[') json += ',';
+    AppendEventJson(RowView(row.data()), json);
+  }
+  json += ']';
+  if (page.IsTruncated()) {
+    const ScanKey& last_key = page.GetRows().rbegin()->first;
+    json += fmt::format(R"(,"next_cursor":"{}{}{}")", cursor_prefix,
+                        FormatScanCursor(last_key, page.GetOrder().is_descending), cursor_suffix);
+  }
+  json += "}\n";
+  return json;
+}
+
+EndpointResult AnswerQuery(EndpointCall& call, const QueryBody& body, Duration timeout) {
+  QueryRouter& queries = call.router.GetQueryRouter();
+  ServerResponse response;
+  if (body.grouping) {
+    CO_ASSIGN_OR_RETURN(auto request, MakeAggregateRequest(call.parameters, body));
+    CO_ASSIGN_OR_RETURN(const auto time_zone, call.parameters.GetTimeZone());
+    if (time_zone) {
+      *request.mutable_grouping()->mutable_cluster_offsets() =
+          co_await call.router.GetZoneVerifier().FetchClusterOffsets(*time_zone);
+    }
+    CO_ASSIGN_OR_RETURN(response.body,
+                        co_await queries.ComputeAggregates(std::move(request), timeout));
+    if (MayLackValues(response.body)) {
+      CO_ASSIGN_OR_RETURN(const Reservation memory, queries.ReserveMemory(response.body.size()));
+      CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, timeout));
+    }
+  } else {
+    CO_ASSIGN_OR_RETURN(auto request, MakeScanRequest(call, body));
+    CO_ASSIGN_OR_RETURN(const auto page, co_await queries.ReadPage(request, timeout));
+    if (page->GetRows().empty() && call.parameters.FindValue("cursor") == nullptr) {
+      CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, timeout));
+    }
+    const bool should_count_ties =
+        page->IsTruncated() && call.router.GetTopology()->HasFeature(kOrderStampFeature);
+    auto render_page = [page, prefix = GetCursorPrefix(body.filter.matching()),
+                        suffix = FormatTieCount(should_count_ties ? page->CountLastTies() : 0) +
+                                 MakeCursorSuffix(call, page->GetManifestVersion())] {
+      return RenderPage(*page, prefix, suffix);
+    };
+    CO_ASSIGN_OR_RETURN(
+        response.body,
+        co_await RunQueryJob(call.runtime.workers, Lane::kQueryResult, std::move(render_page)));
+  }
+  co_return response;
+}
+
+Task<> StoreResponse(EndpointResult task, Future<StatusOr<ServerResponse>> response) {
+  response.SetValue(co_await task);
+}
+
+}  // namespace
+
+EndpointResult QueryEvents(EndpointCall& call) {
+  CO_ASSIGN_OR_RETURN(const QueryBody body, ReadQueryBody(call));
+  CO_ASSIGN_OR_RETURN(const auto timeout_ms,
+                      call.parameters.GetInteger("timeout_ms", 1, kMaxQueryTimeout.count()));
+  const std::chrono::milliseconds timeout(timeout_ms.value_or(kDefaultQueryTimeout.count()));
+  // One deadline covers every step. Leaving the scope cancels the current one.
+  Clock& clock = call.runtime.clock;
+  const TimePoint deadline = clock.GetTime() + timeout;
+  const Future<StatusOr<ServerResponse>> response;
+  TaskScope scope;
+  scope.Spawn(StoreResponse(AnswerQuery(call, body, timeout), response));
+  if (!co_await response.WaitUntil(clock, deadline)) co_return MakeQueryTimeoutError(timeout);
+  co_return co_await response.TakeValue();
+}
+
+}  // namespace waybill

@@ -1,0 +1,153 @@
+// Timelines and latest events.
+#include <map>
+
+#include "common/large_buffer.h"
+#include "event/event_parser.h"
+#include "event/event_renderer.h"
+#include "gateway/cursor.h"
+#include "gateway/endpoints.h"
+#include "gateway/read_request.h"
+#include "part/row_order.h"
+#include "router/read_continuation.h"
+#include "router/response_rows.h"
+
+namespace waybill {
+namespace {
+
+constexpr uint32_t kDefaultTimelineLimit = 1'000;
+constexpr uint32_t kMaxTimelineLimit = 10'000;
+constexpr int kMaxLatestIdCount = 1'000;
+// By default, latest ignores events that are dated further ahead than this.
+constexpr std::chrono::microseconds kLatestHorizon = 5min;
+
+Status LoadTimelineRequest(const EndpointCall& call, proto::TimelineRequest& request) {
+  ASSIGN_OR_RETURN(*request.mutable_shipment_id(),
+                   DecodePercentEscapes(call.path_argument, PlusSign::kLiteral));
+  RETURN_IF_ERROR(ValidateShipmentId(request.shipment_id()));
+  RETURN_IF_ERROR(LoadReadOptions(call, *request.mutable_options()));
+  ASSIGN_OR_RETURN(const bool is_descending, call.parameters.GetChoice("order", {"asc", "desc"}));
+  request.set_is_descending(is_descending);
+  ASSIGN_OR_RETURN(const auto limit, call.parameters.GetInteger("limit", 1, kMaxTimelineLimit));
+  request.set_limit(limit.value_or(kDefaultTimelineLimit));
+  if (const std::string* const cursor = call.parameters.FindValue("cursor")) {
+    std::string_view position = *cursor;
+    ASSIGN_OR_RETURN(const LogIndex version, ConsumeCursorToken(position, call.cluster_id));
+    request.set_after_tie_count(ConsumeTieCount(position));
+    ASSIGN_OR_RETURN(*request.mutable_after(),
+                     ParseTimelineCursor(position, request.shipment_id(), is_descending));
+    RequirePreviousVersion(version, *request.mutable_options());
+  }
+  return OkStatus();
+}
+
+// The next page's after_tie_count. rows is the page of request, and is not empty.
+uint64_t CountLastTies(const proto::TimelineRequest& request, std::span<const RowView> rows) {
+  const int64_t time_us = rows.back().GetTime();
+  const uint64_t count = std::ranges::count(rows, time_us, &RowView::GetTime);
+  if (!request.has_after() || request.after().time_us() != time_us) return count;
+  return request.after_tie_count() == 0 ? 0 : request.after_tie_count() + count;
+}
+
+StatusOr<ServerResponse> RenderTimeline(const EndpointCall& call,
+                                        const proto::TimelineRequest& request,
+                                        const proto::TimelineResponse& page) {
+  ASSIGN_OR_RETURN(const std::vector<RowView> rows, ParseResponseRows(page.rows()));
+  if (page.has_more() && rows.empty()) {
+    return MakeError(StatusCode::kInternal, "a replica returned has_more without any row");
+  }
+  std::string body = MakeJsonBuffer(page.rows(), rows.size());
+  body += R"({"events":[)";
+  for (const RowView row : rows) {
+    if (body.back() != '[') body += ',';
+    AppendEventJson(row, body);
+  }
+  body += ']';
+  if (page.has_more()) {
+    const bool should_count_ties = call.router.GetTopology()->HasFeature(kOrderStampFeature);
+    body += fmt::format(
+        R"(,"next_cursor":"{}{}{}")",
+        FormatTimelineCursor(rows.back(), page.last_order_version(), request.is_descending()),
+        FormatTieCount(should_count_ties ? CountLastTies(request, rows) : 0),
+        MakeCursorSuffix(call, page.manifest_version()));
+  }
+  body += "}\n";
+  return ServerResponse{.body = std::move(body)};
+}
+
+// The requested shipments, each with its last event once that is known.
+using LatestRows = std::map<std::string, std::optional<RowView>, std::less<>>;
+
+StatusOr<LatestRows> ReadShipmentIds(EndpointCall& call) {
+  JsonReader reader;
+  std::optional<LatestRows> shipments;
+  int id_count = 0;
+  const auto read_id = [&](JsonValue& element) {
+    if (++id_count > kMaxLatestIdCount) {
+      return MakeError(StatusCode::kOutOfRange, "the limit is {} ids", kMaxLatestIdCount);
+    }
+    std::string_view shipment_id;
+    if (const Status status = ReadShipmentId(reader, element, shipment_id); !status.ok()) {
+      return AddContext(status, fmt::format("index {}", id_count - 1));
+    }
+    shipments->emplace(shipment_id, std::nullopt);
+    return OkStatus();
+  };
+  RETURN_IF_ERROR(
+      ReadJsonBody(call, reader, {"shipment_ids"}, [&](std::string_view, JsonValue& value) {
+        shipments.emplace();
+        return reader.ReadElements(value, read_id);
+      }));
+  if (!shipments) {
+    return MakeError(StatusCode::kInvalidArgument, "member \"shipment_ids\" is required");
+  }
+  return std::move(*shipments);
+}
+
+StatusOr<ServerResponse> RenderLatest(LatestRows shipments, std::string_view row_bytes) {
+  ASSIGN_OR_RETURN(const std::vector<RowView> rows, ParseResponseRows(row_bytes));
+  for (const RowView row : rows) {
+    if (const auto entry = shipments.find(row.GetShipmentId()); entry != shipments.end()) {
+      entry->second = row;
+    }
+  }
+  std::string body = MakeJsonBuffer(row_bytes, shipments.size());
+  body += R"({"latest":{)";
+  for (const auto& [shipment_id, row] : shipments) {
+    if (body.back() != '{') body += ',';
+    AppendJsonString(shipment_id, body);
+    body += row ? ":" : ":null";
+    if (row) AppendEventJson(*row, body);
+  }
+  body += "}}\n";
+  return ServerResponse{.body = std::move(body)};
+}
+
+}  // namespace
+
+EndpointResult ReadShipmentEvents(EndpointCall& call) {
+  proto::TimelineRequest request;
+  CO_RETURN_IF_ERROR(LoadTimelineRequest(call, request));
+  const auto page = co_await call.router.ReadTimeline(request);
+  if (!page.ok()) co_return page.status();
+  co_return RenderTimeline(call, request, *page);
+}
+
+EndpointResult ReadLatestEvents(EndpointCall& call) {
+  CO_ASSIGN_OR_RETURN(LatestRows shipments, ReadShipmentIds(call));
+  proto::LatestRequest request;
+  CO_RETURN_IF_ERROR(LoadReadOptions(call, *request.mutable_options()));
+  if (!request.options().has_time_range()) {
+    const StatusOr<int64_t> now_us =
+        co_await call.router.GetClusterClock().WaitForTimeUs(ClockEvidence::kUndisputed);
+    if (!now_us.ok()) co_return AddContext(now_us.status(), R"(cannot choose the default "to")");
+    const int64_t to_us = *now_us + kLatestHorizon.count();
+    ToProto(TimeRange{.last = to_us - 1}, request.mutable_options()->mutable_time_range());
+  }
+  for (const auto& [shipment_id, row] : shipments) request.add_shipment_ids(shipment_id);
+  CO_ASSIGN_OR_RETURN(std::string rows, co_await call.router.ReadLatestRows(std::move(request)));
+  StatusOr<ServerResponse> response = RenderLatest(std::move(shipments), rows);
+  FreeBuffer(rows);
+  co_return response;
+}
+
+}  // namespace waybill

@@ -1,0 +1,1 @@
+waybill_add_layer(http waybill_event waybill_runtime nlohmann_json::nlohmann_json)

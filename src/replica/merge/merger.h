@@ -1,0 +1,88 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "part/order_changes.h"
+#include "replica/merge/merge_failures.h"
+#include "replica/merge/merge_planner.h"
+#include "replica/transfer/reconciler.h"
+
+namespace waybill {
+
+// Runs the shard's merges while this replica is the preferred one, and adopts those of its peers.
+// The preference only avoids wasted work: a merge commits only if its inputs are still live.
+class Merger {
+ public:
+  Merger(NodeContext& context, ShardState& state, CoordinatorSession& session, PeerGroup& peers,
+         PartFetcher& fetcher, Reconciler& reconciler);
+
+  void Start();
+
+  // Succeeds if this replica has synced the outputs and has checked their rows.
+  Task<Status> AdoptMerge(proto::AdoptMergeRequest request);
+
+  // Rewrites each live part that changes affect. Resolves to false if it has rewritten only some
+  // of them in its time limit. The manifest must be current.
+  Task<StatusOr<bool>> LowerOrder(std::shared_ptr<const OrderChanges> changes);
+
+  uint64_t ComputeBacklogBytes() {
+    return planner_.ComputeBacklogBytes(state_.GetIndex(), context_.GetTime());
+  }
+
+ private:
+  struct Merge {
+    std::vector<ManifestEntry> inputs;
+    std::vector<PartInfo> outputs;     // Empty if no row of the inputs is visible.
+    int64_t cutoff_us = kNoCutoff;     // The outputs omit the rows below it.
+    uint64_t stamp_digest_change = 0;  // As in proto::AdoptMergeRequest.
+
+    bool HasOnlyInsertParts() const;
+  };
+
+  // A lower rank is preferred, for merging and for checking rows.
+  std::pair<proto::Health, bool> GetRank(NodeId node_id, NodeId writer) const;
+  bool ShouldMerge(MergeClass merge_class, const std::set<PartId>& excluded_parts);
+  PartIndex::PartList PlanMerge(MergeClass merge_class, std::set<PartId> excluded_parts);
+  Task<> RunMerges(MergeClass merge_class);
+  // A retryable error says nothing about the inputs.
+  Task<Status> RunMerge(MergeClass merge_class, PartIndex::PartList inputs,
+                        std::shared_ptr<const OrderChanges> changes = nullptr);
+  // Sets the outputs of merge, and its stamp_digest_change. changes may be null.
+  Task<Status> WriteOutputs(MergeClass merge_class, std::vector<VisiblePart> inputs,
+                            std::shared_ptr<const OrderChanges> changes, Merge& merge);
+  // Returns only when the outcome is known.
+  Task<Status> CommitMerge(const Merge& merge, Duration write_time);
+  // Returns whether poll has a quorum. Gives up early if next_checker, which may be null, becomes
+  // the healthier one.
+  Task<bool> WaitForChecker(HolderPoll& poll, const Peer& checker, const Peer* next_checker,
+                            Duration timeout);
+  // Runs beside the local steps of a merge. Writes stop unless insert parts are merged, so a
+  // replica that takes too long for them leaves that work to its peers.
+  Task<> MonitorProgress(const Merge& merge);
+  bool HoldsMostInputBytes(const Merge& merge) const;
+  Task<Status> FetchOutputs(const Merge& merge);
+  // Returns whether one of the local copies that CheckOutputRows reads was damaged.
+  Task<bool> QuarantineDamagedCopies(const Merge& merge);
+  Task<Status> CheckOutputsStored(std::vector<PartInfo> outputs);
+  Task<Status> CheckOutputRows(const Merge& merge);
+  Task<StatusOr<bool>> RewriteParts(std::shared_ptr<const OrderChanges> changes);
+  // Resolves to whether changes affect the part. If so, it has tried to rewrite it.
+  Task<StatusOr<bool>> RewritePart(PartId id, std::shared_ptr<const OrderChanges> changes);
+
+  NodeContext& context_;
+  ShardState& state_;
+  CoordinatorSession& session_;
+  PeerGroup& peers_;
+  PartFetcher& fetcher_;
+  Reconciler& reconciler_;
+
+  MergePlanner planner_;
+  MergeFailures failures_;
+  std::set<PartId> busy_parts_;
+  PartId oldest_insert_part_;
+  TimePoint oldest_insert_change_time_;
+  TaskScope tasks_;
+};
+
+}  // namespace waybill

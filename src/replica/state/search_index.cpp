@@ -1,0 +1,337 @@
+#include "replica/state/search_index.h"
+
+#include <algorithm>
+
+#include "part/part_probe.h"
+
+namespace waybill {
+namespace {
+
+// Bounds the time of SelectByRows on the event loop to about 0.1 ms. The unit is the test of one
+// key against a range or a copied filter.
+constexpr size_t kRowSearchBudget = 40'000;
+constexpr size_t kPartProbeCost = 20;
+
+using PartList = SearchIndex::PartList;
+
+const PageSource& GetPageSource(const LivePart& part) { return part.stored->part->GetPageSource(); }
+
+template <typename Key, typename Entry>
+void EraseEntry(absl::btree_map<Key, std::vector<Entry>>& groups, Key key, const LivePart& part) {
+  const auto group = groups.find(key);
+  std::erase_if(group->second, [&](const Entry& entry) { return entry.part == &part; });
+  if (group->second.empty()) groups.erase(group);
+}
+
+void AppendDistinct(PartList& parts, const LivePart& part) {
+  if (parts.empty() || parts.back() != &part) parts.push_back(&part);
+}
+
+// Collects probes of candidate parts, and runs them together.
+class ProbeBatch {
+ public:
+  ProbeBatch() {
+    parts_.clear();
+    probes_.clear();
+  }
+
+  void AddProbe(const LivePart& part, uint64_t hash, std::optional<uint64_t> digest) {
+    __builtin_prefetch(&part.stored);
+    parts_.push_back(&part);
+    probes_.push_back({.hash = hash, .digest = digest});
+  }
+
+  // One element for each probe.
+  const PartList& GetParts() const { return parts_; }
+
+  // Calls visit(part, probe) for each probe whose part is missing or not excluded.
+  template <typename Visitor>
+  void VisitMatches(Visitor visit) {
+    for (const LivePart* part : parts_) __builtin_prefetch(part->stored.get());
+    size_t stored_count = 0;
+    for (size_t index = 0; index < parts_.size(); ++index) {
+      const LivePart* const part = parts_[index];
+      if (!part->stored) {
+        visit(*part, probes_[index]);
+        continue;
+      }
+      parts_[stored_count] = part;
+      probes_[stored_count] = probes_[index];
+      probes_[stored_count++].source = &GetPageSource(*part);
+    }
+    RunProbes(std::span(probes_).first(stored_count));
+    for (size_t index = 0; index < stored_count; ++index) {
+      if (!probes_[index].is_excluded) visit(*parts_[index], probes_[index]);
+    }
+  }
+
+ private:
+  struct Storage {
+    PartList parts;
+    std::vector<PartProbe> probes;
+
+    size_t GetCapacity() const { return probes.capacity() * sizeof(PartProbe); }
+  };
+
+  ScratchLease<Storage> storage_;
+  PartList& parts_ = storage_->parts;
+  std::vector<PartProbe>& probes_ = storage_->probes;
+};
+
+}  // namespace
+
+class SearchIndex::RowSearch {
+ public:
+  RowSearch(const SearchIndex& index, std::span<const RowKey> keys, LogIndex checked_version)
+      : index_(index), keys_(keys), checked_version_(checked_version) {}
+
+  RowMatches FindMatches() && {
+    for (const InsertEntry& entry :
+         std::span(index_.inserts_).subspan(index_.CountInsertsThrough(checked_version_))) {
+      SearchInsert(entry);
+    }
+    if (index_.last_merged_version_ > checked_version_) SearchMergedParts();
+    // Once the budget has run out, the caller probes many keys anyway, and can do so on a worker.
+    if (max_unprobed_count_ > 0) {
+      for (const LivePart* part : probes_.GetParts()) AppendDistinct(parts_, *part);
+      return {std::move(parts_), max_unprobed_count_};
+    }
+    probes_.VisitMatches([this](const LivePart& part, const PartProbe& probe) {
+      AddMatch(part, probe.digest.value_or(0));
+    });
+    std::ranges::sort(matched_digests_);
+    const size_t matched_count =
+        std::ranges::unique(matched_digests_).begin() - matched_digests_.begin();
+    return {std::move(parts_), matched_count};
+  }
+
+ private:
+  static std::span<const RowKey> SelectKeys(std::span<const RowKey> keys, TimeRange time_range) {
+    // Most rows are newer than every part.
+    if (keys.front().time_us > time_range.last) return {};
+    const auto begin = std::ranges::lower_bound(keys, time_range.first, {}, &RowKey::time_us);
+    return {begin,
+            std::ranges::upper_bound(begin, keys.end(), time_range.last, {}, &RowKey::time_us)};
+  }
+
+  void AddMatch(const LivePart& part, uint64_t digest) {
+    AppendDistinct(parts_, part);
+    matched_digests_.push_back(digest);
+  }
+
+  // If the budget does not cover the cost, selects the entry's part and returns false.
+  bool ChargeKeys(const Entry& entry, size_t key_count, size_t cost_per_key) {
+    const size_t cost = key_count * cost_per_key;
+    if (cost > budget_) {
+      parts_.push_back(entry.part);
+      max_unprobed_count_ = std::max(max_unprobed_count_, key_count);
+      return false;
+    }
+    budget_ -= cost;
+    return true;
+  }
+
+  // Computes the filter keys on demand, since time ranges often exclude every insert part.
+  std::span<const FilterKey> GetFilterKeys(std::span<const RowKey> keys) {
+    const size_t begin = keys.data() - keys_.data();
+    filter_keys_.reserve(keys_.size());
+    while (filter_keys_.size() < begin + keys.size()) {
+      filter_keys_.emplace_back(keys_[filter_keys_.size()].digest);
+    }
+    return std::span(filter_keys_).subspan(begin, keys.size());
+  }
+
+  void SearchInsert(const InsertEntry& entry) {
+    const auto keys = SelectKeys(keys_, entry.time_range);
+    if (keys.empty()) return;
+    const BloomFilter rows = entry.row_filter.GetFilter(index_.row_buckets_);
+    if (!rows.IsPresent()) return AddProbes(entry, keys);
+    if (!ChargeKeys(entry, keys.size(), 1)) return;
+    const BloomFilter shipments = entry.shipment_filter.GetFilter(index_.shipment_buckets_);
+    const auto filter_keys = GetFilterKeys(keys);
+    for (size_t index = 0; index < keys.size(); ++index) {
+      if (rows.MayContain(filter_keys[index]) && shipments.MayContain(keys[index].hash)) {
+        AddMatch(*entry.part, keys[index].digest);
+      }
+    }
+  }
+
+  void SearchMergedParts() {
+    SearchDay(kMixedDays, keys_);
+    for (auto keys = keys_; !keys.empty();) {
+      const int64_t day = GetDay(keys.front().time_us);
+      const auto day_end = std::ranges::partition_point(
+          keys, [day](const RowKey& key) { return GetDay(key.time_us) == day; });
+      SearchDay(day, {keys.begin(), day_end});
+      keys = {day_end, keys.end()};
+    }
+  }
+
+  void SearchDay(int64_t day_key, std::span<const RowKey> keys) {
+    const auto day = index_.days_.find(day_key);
+    if (day == index_.days_.end()) return;
+    for (const Entry& entry : day->second) {
+      if (entry.last_insert_version > checked_version_) {
+        AddProbes(entry, SelectKeys(keys, entry.time_range));
+      }
+    }
+  }
+
+  void AddProbes(const Entry& entry, std::span<const RowKey> keys) {
+    if (!ChargeKeys(entry, keys.size(), 1)) return;
+    const auto is_visible = [&](const RowKey& key) {
+      return entry.visible_range.Contains(key.hash);
+    };
+    const size_t probe_count = std::ranges::count_if(keys, is_visible);
+    if (probe_count == 0 || !ChargeKeys(entry, probe_count, kPartProbeCost)) return;
+    for (const RowKey& key : keys) {
+      if (is_visible(key)) probes_.AddProbe(*entry.part, key.hash, key.digest);
+    }
+  }
+
+  const SearchIndex& index_;
+  std::span<const RowKey> keys_;
+  LogIndex checked_version_;
+  size_t budget_ = kRowSearchBudget;
+  std::vector<FilterKey> filter_keys_;
+  ProbeBatch probes_;
+  PartList parts_;
+  std::vector<uint64_t> matched_digests_;
+  size_t max_unprobed_count_ = 0;
+};
+
+SearchIndex::Entry::Entry(const LivePart& live_part)
+    : time_range(live_part.entry.part.time_range),
+      visible_range(live_part.entry.visible_range),
+      last_insert_version(live_part.entry.insert_versions.last),
+      part(&live_part) {}
+
+SearchIndex::FilterCopy SearchIndex::FilterCopy::AppendFilter(BloomFilter filter,
+                                                              std::vector<FilterBucket>& buckets) {
+  const std::span source = filter.GetBuckets();
+  const FilterCopy copy{uint32_t(buckets.size()), uint32_t(source.size())};
+  buckets.insert(buckets.end(), source.begin(), source.end());
+  return copy;
+}
+
+int64_t SearchIndex::GetDayKey(const ManifestEntry& entry) {
+  const int64_t day = GetDay(entry.part.time_range.first);
+  return day == GetDay(entry.part.time_range.last) ? day : kMixedDays;
+}
+
+void SearchIndex::AddPart(const LivePart& part) {
+  const Entry entry(part);
+  if (part.entry.level == 0) {
+    const size_t index = CountInsertsThrough(entry.last_insert_version);
+    inserts_.insert(inserts_.begin() + ptrdiff_t(index), InsertEntry{entry});
+    return;
+  }
+  slices_[entry.visible_range].push_back(entry);
+  days_[GetDayKey(part.entry)].push_back(entry);
+  last_merged_version_ = std::max(last_merged_version_, entry.last_insert_version);
+}
+
+void SearchIndex::RemovePart(const LivePart& part) {
+  if (part.entry.level > 0) {
+    EraseEntry(slices_, part.entry.visible_range, part);
+    EraseEntry(days_, GetDayKey(part.entry), part);
+    return;
+  }
+  InsertEntry& entry = FindInsert(part);
+  entry.part = nullptr;
+  entry.time_range = TimeRange::MakeEmpty();
+  if (2 * ++removed_insert_count_ > inserts_.size()) CompactInserts();
+}
+
+void SearchIndex::CopyFilters(const LivePart& part) {
+  if (part.entry.level > 0) return;
+  InsertEntry& entry = FindInsert(part);
+  if (entry.shipment_filter.count > 0) return;
+  const Part& source = *part.stored->part;
+  entry.shipment_filter = FilterCopy::AppendFilter(source.GetShipmentFilter(), shipment_buckets_);
+  entry.row_filter = FilterCopy::AppendFilter(source.GetRowFilter(), row_buckets_);
+}
+
+size_t SearchIndex::CountInsertsThrough(LogIndex version) const {
+  // Most calls concern the newest parts or all of them, so a binary search would touch more lines.
+  if (version == 0) return 0;
+  size_t count = inserts_.size();
+  while (count > 0 && inserts_[count - 1].last_insert_version > version) --count;
+  return count;
+}
+
+SearchIndex::InsertEntry& SearchIndex::FindInsert(const LivePart& part) {
+  if (inserts_.back().part == &part) return inserts_.back();
+  const auto first = std::ranges::lower_bound(inserts_, part.entry.insert_versions.last, {},
+                                              &Entry::last_insert_version);
+  const auto entry = std::ranges::find(first, inserts_.end(), &part, &Entry::part);
+  WAYBILL_CHECK(entry != inserts_.end());
+  return *entry;
+}
+
+void SearchIndex::CompactInserts() {
+  std::erase_if(inserts_, [](const InsertEntry& entry) { return entry.part == nullptr; });
+  removed_insert_count_ = 0;
+  const auto compact_buckets = [this](FilterCopy InsertEntry::* member, auto& buckets) {
+    std::vector<FilterBucket> kept_buckets;
+    kept_buckets.reserve(buckets.size());
+    for (InsertEntry& entry : inserts_) {
+      entry.*member = FilterCopy::AppendFilter((entry.*member).GetFilter(buckets), kept_buckets);
+    }
+    buckets.assign(kept_buckets.begin(), kept_buckets.end());
+  };
+  compact_buckets(&InsertEntry::shipment_filter, shipment_buckets_);
+  compact_buckets(&InsertEntry::row_filter, row_buckets_);
+}
+
+void SearchIndex::AppendMergedParts(HashRange hash_range, TimeRange time_range,
+                                    PartList& parts) const {
+  for (const auto& [slice, entries] : slices_) {
+    if (slice.first > hash_range.last) break;
+    if (slice.last < hash_range.first) continue;
+    for (const Entry& entry : entries) {
+      if (entry.time_range.Overlaps(time_range)) parts.push_back(entry.part);
+    }
+  }
+}
+
+PartList SearchIndex::SelectByRanges(HashRange hash_range, TimeRange time_range) const {
+  PartList parts;
+  AppendMergedParts(hash_range, time_range, parts);
+  for (const InsertEntry& entry : inserts_) {
+    if (entry.visible_range.Overlaps(hash_range) && entry.time_range.Overlaps(time_range)) {
+      parts.push_back(entry.part);
+    }
+  }
+  return parts;
+}
+
+PartList SearchIndex::SelectByShipment(uint64_t hash, TimeRange time_range) const {
+  constexpr size_t kTypicalPartCount = 64;
+  PartList parts;
+  parts.reserve(kTypicalPartCount);
+  for (const InsertEntry& entry : inserts_) {
+    entry.shipment_filter.GetFilter(shipment_buckets_).PrefetchBucket(hash);
+  }
+  AppendMergedParts({hash, hash}, time_range, parts);
+  const FilterKey key(hash);
+  for (const InsertEntry& entry : inserts_) {
+    if (entry.shipment_filter.GetFilter(shipment_buckets_).MayContain(key) &&
+        entry.visible_range.Contains(hash) && entry.time_range.Overlaps(time_range)) {
+      parts.push_back(entry.part);
+    }
+  }
+  ProbeBatch probes;
+  for (const LivePart* part : parts) probes.AddProbe(*part, hash, std::nullopt);
+  parts.clear();
+  probes.VisitMatches([&](const LivePart& part, const PartProbe&) { parts.push_back(&part); });
+  return parts;
+}
+
+SearchIndex::RowMatches SearchIndex::SelectByRows(std::span<const RowKey> keys,
+                                                  LogIndex checked_version) const {
+  if (keys.empty()) return {};
+  return RowSearch(*this, keys, checked_version).FindMatches();
+}
+
+}  // namespace waybill

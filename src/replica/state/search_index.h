@@ -1,0 +1,96 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <limits>
+#include <span>
+#include <vector>
+
+#include "replica/state/live_part.h"
+
+namespace waybill {
+
+// What the duplicate check needs of a row to exclude a part.
+struct RowKey {
+  int64_t time_us = 0;
+  uint64_t hash = 0;
+  uint64_t digest = 0;
+};
+
+// Finds the parts that may hold a shipment or a row. A search runs with cold processor caches, so
+// it scans contiguous copies of the parts' ranges and of the insert parts' filters, and follows
+// pointers only for the parts that these do not exclude. See journal/lookup-index.md.
+class SearchIndex {
+ public:
+  // The key of the parts that span more than one UTC day.
+  static constexpr int64_t kMixedDays = std::numeric_limits<int64_t>::min();
+  static int64_t GetDayKey(const ManifestEntry& entry);
+
+  using PartList = std::vector<const LivePart*>;
+
+  struct RowMatches {
+    PartList parts;
+    size_t key_count = 0;  // Of the keys that may be in one of parts. An estimate.
+  };
+
+  // part must keep its address until it is removed.
+  void AddPart(const LivePart& part);
+  void RemovePart(const LivePart& part);
+  // Call it once part is stored. It only makes searches faster.
+  void CopyFilters(const LivePart& part);
+
+  // Each result may include missing parts.
+
+  PartList SelectByRanges(HashRange hash_range, TimeRange time_range) const;
+  PartList SelectByShipment(uint64_t hash, TimeRange time_range) const;
+  // keys must be sorted by time. Omits the parts with no row inserted after checked_version. The
+  // filter probes of one call are limited, and further parts are selected by their ranges alone.
+  RowMatches SelectByRows(std::span<const RowKey> keys, LogIndex checked_version) const;
+
+ private:
+  class RowSearch;
+
+  struct Entry {
+    explicit Entry(const LivePart& live_part);
+
+    TimeRange time_range;
+    HashRange visible_range;
+    LogIndex last_insert_version;
+    const LivePart* part;
+  };
+
+  // A position in a vector of buckets. The count is zero if the filter has not been copied.
+  struct FilterCopy {
+    uint32_t offset = 0;
+    uint32_t count = 0;
+
+    static FilterCopy AppendFilter(BloomFilter filter, std::vector<FilterBucket>& buckets);
+    BloomFilter GetFilter(const std::vector<FilterBucket>& buckets) const {
+      return BloomFilter({buckets.data() + offset, count});
+    }
+  };
+
+  // After its removal, an entry has no part and an empty time range.
+  struct InsertEntry : Entry {
+    FilterCopy shipment_filter;
+    FilterCopy row_filter;
+  };
+
+  size_t CountInsertsThrough(LogIndex version) const;
+  InsertEntry& FindInsert(const LivePart& part);
+  void CompactInserts();
+  void AppendMergedParts(HashRange hash_range, TimeRange time_range, PartList& parts) const;
+
+  // The parts of level 0, by insert version.
+  std::vector<InsertEntry> inserts_;
+  size_t removed_insert_count_ = 0;
+  std::vector<FilterBucket> shipment_buckets_;
+  std::vector<FilterBucket> row_buckets_;
+
+  // Both hold every other part.
+  absl::btree_map<HashRange, std::vector<Entry>> slices_;
+  absl::btree_map<int64_t, std::vector<Entry>> days_;
+  LogIndex last_merged_version_ = 0;  // At least the last insert version of each.
+};
+
+}  // namespace waybill

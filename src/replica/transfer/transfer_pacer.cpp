@@ -1,0 +1,166 @@
+#include "replica/transfer/transfer_pacer.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <algorithm>
+
+#include "common/log.h"
+#include "manifest/settings.h"
+
+namespace waybill {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr size_t kWindowSampleCount = 128;
+constexpr size_t kMaxWindowCount = 16;
+constexpr size_t kSamplesPerSlowSample = 100;
+// The steady p99 until a window is complete.
+constexpr Duration kDefaultSteadyLatency = 4ms;
+
+constexpr Duration kLoopSampleDelay = 2ms;
+// Each sample costs a wake-up, so a node takes few while it sends no bulk chunks.
+constexpr Duration kIdleLoopSampleInterval = 100ms;
+
+constexpr Duration kAdjustmentInterval = 250ms;
+constexpr Duration kIdleDelay = 1s;
+// The event loop handles the chunks of a burst in a row.
+constexpr Seconds kBurstDuration = 2ms;
+// Low, because a short transfer ends before the first sign that its rate is too high.
+constexpr double kInitialRate = 16 * kMiB;
+constexpr double kMaxRateIncrement = 25 * kMiB;
+constexpr double kMinIncrementsToCeiling = 16;
+constexpr double kRateDecreaseFactor = 0.7;
+constexpr Duration kMinProbeInterval = 30s;
+// The samples of a probe count after the earlier chunks have left the queues.
+constexpr Duration kProbeSettlingDuration = 500ms;
+constexpr Duration kProbeSamplingDuration = 1500ms;
+
+Duration SelectGreatest(std::vector<Duration> values, size_t skipped_count) {
+  std::ranges::nth_element(values, values.begin() + int64_t(skipped_count), std::greater());
+  return values[skipped_count];
+}
+
+}  // namespace
+
+void LatencyMonitor::AddSample(Duration latency, bool is_steady) {
+  ++sample_count_;
+  if (latency > limit_) ++slow_sample_count_;
+  if (!is_steady) return;
+  steady_window_.push_back(latency);
+  if (steady_window_.size() < kWindowSampleCount) return;
+  if (std::exchange(is_outdated_, false)) window_p99s_.clear();
+  window_p99s_.push_back(SelectGreatest(std::exchange(steady_window_, {}),
+                                        kWindowSampleCount / kSamplesPerSlowSample));
+  if (window_p99s_.size() > kMaxWindowCount) window_p99s_.pop_front();
+}
+
+// The upper quartile of the windows. With one p99 over all samples, a single stall, such as that of
+// a start-up, would raise the limit until it had left the history.
+Duration LatencyMonitor::EstimateSteadyP99() const {
+  if (window_p99s_.empty()) return kDefaultSteadyLatency;
+  return SelectGreatest({window_p99s_.begin(), window_p99s_.end()}, (window_p99s_.size() + 1) / 4);
+}
+
+bool LatencyMonitor::FinishInterval() {
+  limit_ = std::chrono::duration_cast<Duration>(EstimateSteadyP99() * factor_) + margin_;
+  return std::exchange(slow_sample_count_, 0) * kSamplesPerSlowSample >
+         std::exchange(sample_count_, 0);
+}
+
+TransferPacer::TransferPacer(Clock& clock, const SharedTopology& topology)
+    : clock_(clock),
+      topology_(topology),
+      lookups_(1.25, 1ms),
+      syncs_(1.5, 2ms),
+      loop_delays_(1.25, 500us) {}
+
+void TransferPacer::RecordLookup(Duration latency) {
+  lookups_.AddSample(latency, IsSteady());
+  const TimePoint now = clock_.GetTime();
+  if (!tasks_.IsEmpty() || (IsIdle(now) && loop_sample_time_ > now - kIdleLoopSampleInterval))
+    return;
+  loop_sample_time_ = now;
+  tasks_.Spawn(SampleLoopDelay());
+}
+
+// A timer is as late as a request that arrives at its deadline.
+Task<> TransferPacer::SampleLoopDelay() {
+  const TimePoint deadline = loop_sample_time_ + kLoopSampleDelay;
+  co_await SleepUntil(clock_, deadline);
+  loop_delays_.AddSample(clock_.GetTime() - deadline, IsSteady());
+}
+
+Task<bool> TransferPacer::AcquireBytes(uint64_t byte_count, TimePoint deadline) {
+  const auto waiter = waiters_.emplace(waiters_.end());
+  const absl::Cleanup remove_waiter = [this, waiter] {
+    waiters_.erase(waiter);
+    if (!waiters_.empty()) waiters_.front().NotifyAll();
+  };
+  while (true) {
+    const TimePoint now = clock_.GetTime();
+    UpdateBalance(now);
+    const bool is_first = waiter == waiters_.begin();
+    if (is_first && balance_ >= 0) break;
+    if (now >= deadline) co_return false;
+    has_delayed_chunk_ = true;
+    TimePoint wake_time = deadline;
+    if (is_first) {
+      wake_time = std::min({deadline, adjustment_time_ + kAdjustmentInterval,
+                            now + std::chrono::ceil<Duration>(Seconds(-balance_ / rate_))});
+    }
+    co_await waiter->WaitUntil(clock_, wake_time);
+  }
+  balance_ -= double(byte_count);
+  co_return true;
+}
+
+bool TransferPacer::IsIdle(TimePoint now) const { return update_time_ < now - kIdleDelay; }
+
+bool TransferPacer::IsSteady() const {
+  const TimePoint now = clock_.GetTime();
+  return IsIdle(now) || (now < probe_end_time_ && now + kProbeSamplingDuration >= probe_end_time_);
+}
+
+void TransferPacer::UpdateBalance(TimePoint now) {
+  if (rate_ > 0) {
+    balance_ = std::min(balance_ + rate_ * Seconds(now - update_time_).count(),
+                        rate_ * kBurstDuration.count());
+  }
+  if (adjustment_time_ <= now - kAdjustmentInterval) AdjustRate(now);
+  update_time_ = now;
+}
+
+void TransferPacer::AdjustRate(TimePoint now) {
+  const Settings settings = FromProto(topology_->GetMessage().settings());
+  const auto max_rate = double(settings.max_transfer_bytes_per_second);
+  const double min_rate = std::min(double(settings.min_transfer_bytes_per_second), max_rate);
+  const bool are_lookups_slow = lookups_.FinishInterval();
+  const bool are_syncs_slow = syncs_.FinishInterval() && !should_ignore_syncs_;
+  const bool is_loop_slow = loop_delays_.FinishInterval();
+  if (IsIdle(now)) {
+    adaptive_rate_ = kInitialRate;
+    probe_end_time_ = now;
+  } else if (adjustment_time_ >= probe_end_time_) {
+    if (are_lookups_slow || are_syncs_slow || is_loop_slow) {
+      adaptive_rate_ *= kRateDecreaseFactor;
+      // The cause may be the node's own load, which the steady latencies do not reflect yet.
+      if (now - probe_end_time_ >= kMinProbeInterval) {
+        probe_end_time_ = now + kProbeSettlingDuration + kProbeSamplingDuration;
+        for (auto* monitor : {&lookups_, &syncs_, &loop_delays_})
+          monitor->MarkSteadyValueOutdated();
+      }
+    } else if (has_delayed_chunk_) {
+      adaptive_rate_ += std::min(kMaxRateIncrement, max_rate / kMinIncrementsToCeiling);
+    }
+  }
+  adaptive_rate_ = std::clamp(adaptive_rate_, min_rate, max_rate);
+  rate_ = now < probe_end_time_ ? min_rate : adaptive_rate_;
+  has_delayed_chunk_ = should_ignore_syncs_ = false;
+  adjustment_time_ = now;
+  LogDebug("adjusted the bulk transfer rate", {{"bytes_per_second", uint64_t(rate_)},
+                                               {"slow_lookups", are_lookups_slow},
+                                               {"slow_syncs", are_syncs_slow},
+                                               {"slow_event_loop", is_loop_slow}});
+}
+
+}  // namespace waybill

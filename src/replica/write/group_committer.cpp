@@ -1,0 +1,254 @@
+#include "replica/write/group_committer.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "common/log.h"
+#include "runtime/backoff.h"
+
+namespace waybill {
+namespace {
+
+// Stretches the group interval in a large cluster, so that the coordinator gets at most one commit
+// in this time. It answers more slowly at a higher rate (journal/commit-pipeline.md).
+constexpr Duration kMinClusterCommitInterval = 200us;
+constexpr Backoff kCommitBackoff(2ms, 100ms);
+// A writer that has not heard from a coordinator for this long may have been paused and replaced.
+constexpr Duration kMaxManifestAge = 500ms;
+constexpr Duration kSyncTimeout = 2s;
+// Added to the deadline of a request whose part is in flight. A failure would only make the client
+// send rows that are about to be stored.
+constexpr Duration kInFlightTimeout = 1500ms;
+
+}  // namespace
+
+GroupCommitter::GroupCommitter(NodeContext& context, ShardState& state, CoordinatorSession& session,
+                               PeerGroup& peers, DuplicateChecker& checker)
+    : context_(context),
+      state_(state),
+      session_(session),
+      peers_(peers),
+      checker_(checker),
+      chain_(context, state, session, peers),
+      slow_commits_(state.GetShardId(), context.options.write.slow_commit_threshold) {}
+
+void GroupCommitter::Start() { tasks_.Spawn(FormGroups()); }
+
+Task<StatusOr<uint64_t>> GroupCommitter::CommitBatch(std::shared_ptr<RowBatch> batch,
+                                                     LogIndex& checked_version,
+                                                     TimePoint arrival_time, TimePoint deadline,
+                                                     uint64_t write_id) {
+  const auto submission = std::make_shared<Submission>(std::move(batch), checked_version,
+                                                       arrival_time, context_.GetTime(), write_id);
+  queue_.push_back(submission);
+  changed_.NotifyAll();
+  Clock& clock = context_.runtime.clock;
+  bool is_decided = co_await submission->result.WaitUntil(clock, deadline);
+  if (!is_decided && std::ranges::count(in_flight_, submission) > 0) {
+    is_decided = co_await submission->result.WaitUntil(clock, deadline + kInFlightTimeout);
+  }
+  if (!is_decided) {
+    std::erase(queue_, submission);
+    submission->result.SetValue(MakeError(StatusCode::kUnavailable,
+                                          "shard {} did not commit in time", state_.GetShardId()));
+  }
+  checked_version = submission->checked_version;
+  co_return co_await submission->result.TakeValue();
+}
+
+Task<> GroupCommitter::FormGroups() {
+  TimePoint next_start_time = context_.GetTime();
+  while (true) {
+    while (!CanStartGroup()) co_await changed_.Wait();
+    if (context_.GetTime() < next_start_time) {
+      co_await SleepUntil(context_.runtime.clock, next_start_time);
+      continue;
+    }
+    if (const Status status = co_await PrepareToCommit(); !status.ok()) {
+      FailQueuedSubmissions(status);
+      continue;
+    }
+    if (context_.GetTime() < pause_end_) {
+      co_await state_.GetChangeSignal().WaitUntil(context_.runtime.clock, pause_end_);
+      continue;
+    }
+    if (!CanStartGroup()) continue;
+    SubmissionQueue group = TakeGroup();
+    if (group.empty()) {
+      co_await changed_.Wait();
+      continue;
+    }
+    // A full group leaves a backlog, which should not wait for the interval.
+    if (queue_.empty()) next_start_time = GetNextStartTime();
+    co_await StartGroup(std::move(group));
+  }
+}
+
+// A takeover may lose, and a handover waits for an empty chain, so neither extends it.
+bool GroupCommitter::CanStartGroup() const {
+  return !queue_.empty() && chain_.CanAddLink() &&
+         (chain_.IsEmpty() || (IsLastWriter() && !peers_.IsAboutToLeave()));
+}
+
+TimePoint GroupCommitter::GetNextStartTime() const {
+  const WriteOptions& options = context_.options.write;
+  const Duration tick = options.commit_tick;
+  if (tick > Duration()) {
+    return context_.GetTime() + tick - context_.runtime.clock.GetWallTimeUs() * 1us % tick;
+  }
+  const int shard_count = context_.topology->GetMessage().shards_size();
+  return context_.GetTime() +
+         std::max(options.group_interval, shard_count * kMinClusterCommitInterval);
+}
+
+void GroupCommitter::PauseCommits(TimePoint end_time) {
+  pause_end_ = end_time;
+  state_.GetChangeSignal().NotifyAll();
+}
+
+Task<> GroupCommitter::WaitForCommit(TimePoint deadline) {
+  co_await changed_.WaitUntil(context_.runtime.clock, deadline,
+                              [this] { return !peers_.IsCommitting(); });
+}
+
+bool GroupCommitter::IsLastWriter() const {
+  const PartId head = state_.GetLastInsertId();
+  return head.GetCreator() == context_.node_id && head.incarnation == context_.incarnation;
+}
+
+// A part built on a stale head is safe, but costs a round and ends in quarantine.
+Task<Status> GroupCommitter::PrepareToCommit() {
+  const bool is_takeover = !IsLastWriter();
+  if (is_takeover && peers_.CheckCanCommit().ok()) co_await peers_.RefreshPeers();
+  const TimePoint now = context_.GetTime();
+  // The cutover may still be on its way into the log, and a sync is appended after it.
+  const bool follows_pause = pause_end_ <= now && state_.GetCurrentTime() < pause_end_;
+  if (is_takeover || follows_pause ||
+      std::max(state_.GetFreshTime(), commit_time_) < now - kMaxManifestAge) {
+    const bool is_current = co_await state_.GetChangeSignal().WaitUntil(
+        context_.runtime.clock, now + kSyncTimeout, [&] {
+          if (state_.GetCurrentTime() >= now || !peers_.CheckCanCommit().ok()) return true;
+          session_.RequestCurrentTime(now);
+          return false;
+        });
+    if (!is_current) co_return MakeError(StatusCode::kUnavailable, "no coordinator answered");
+  }
+  CO_RETURN_IF_ERROR(peers_.CheckCanCommit());
+  if (const NodeId writer = peers_.ChooseWriter(); writer != context_.node_id) {
+    co_return MakeError(StatusCode::kUnavailable, "node {} is now the writer of shard {}", writer,
+                        state_.GetShardId());
+  }
+  CO_RETURN_IF_ERROR(peers_.CheckDiskSpace());
+  if (is_takeover && peers_.HasReturningPeer()) {
+    co_return MakeError(StatusCode::kUnavailable, "a replica of shard {} is reconnecting",
+                        state_.GetShardId());
+  }
+  if (is_takeover) {
+    ++context_.counters.writer_takeover_count;
+    LogInfo("taking over as the writer", {{"shard", state_.GetShardId()}});
+  }
+  co_return OkStatus();
+}
+
+GroupCommitter::SubmissionQueue GroupCommitter::TakeGroup() {
+  SubmissionQueue group;
+  size_t byte_count = 0;
+  for (std::shared_ptr<Submission>& submission : std::exchange(queue_, {})) {
+    if (submission->result.IsReady()) continue;
+    RowBatch& batch = *submission->batch;
+    const bool has_room = byte_count < context_.options.write.max_group_bytes;
+    if (has_room && !checker_.RecheckBatch(batch, submission->checked_version)) {
+      submission->result.SetValue(MakeWouldBlockError());
+    } else if (batch.GetRows().empty()) {
+      submission->result.SetValue(0);
+    } else if (!has_room || chain_.ContainsAnyRow(batch)) {
+      queue_.push_back(std::move(submission));
+    } else {
+      byte_count += batch.GetByteCount();
+      group.push_back(std::move(submission));
+    }
+  }
+  return group;
+}
+
+Task<> GroupCommitter::StartGroup(SubmissionQueue group) {
+  const ShardState::WorkGuard guard = state_.BeginWork();
+  peers_.BeginCommit(!IsLastWriter());
+  // Before the first suspension, while the manifest is the one that TakeGroup checked against.
+  const auto link = chain_.AddLink();
+  CommitTrace& trace = link->trace = {.arrival_time = group.front()->arrival_time,
+                                      .submission_time = group.front()->submission_time,
+                                      .start_time = context_.GetTime()};
+  std::vector<std::shared_ptr<RowBatch>> batches;
+  for (const auto& submission : group) {
+    in_flight_.push_back(submission);
+    batches.push_back(submission->batch);
+    trace.row_count += submission->batch->GetRows().size();
+  }
+  auto build = [identity = link->identity, order_version = link->order_version,
+                batches = std::move(batches)] {
+    return BuildGroupPart(identity, batches, order_version);
+  };
+  StatusOr<GroupPart> built =
+      trace.row_count <= context_.options.write.max_inline_rows
+          ? build()
+          : co_await RunOnWorker(context_.runtime.workers, Lane::kCompute, std::move(build));
+  WAYBILL_CHECK(built.ok());
+  link->part = built->part;
+  link->identity.commit_version = built->commit_version;
+  link->order_version = built->order_version;
+  for (size_t index = 0; index < group.size(); ++index) {
+    if (group[index]->write_id == 0 || built->inserted_counts[index] == 0) continue;
+    link->receipts.push_back({group[index]->write_id, built->inserted_counts[index]});
+  }
+  trace.encoding_end_time = trace.quorum_time = context_.GetTime();
+  tasks_.Spawn(CommitGroup(std::move(group), link, std::move(built->inserted_counts)));
+}
+
+// Keeps to one part until its outcome is known, so that an outage leaves one chain of undecided
+// parts on each replica, not one for each attempt.
+Task<> GroupCommitter::CommitGroup(SubmissionQueue group, CommitChain::LinkHandle link,
+                                   std::vector<uint64_t> inserted_counts) {
+  const ShardState::WorkGuard guard = state_.BeginWork();
+  for (Backoff backoff = kCommitBackoff; chain_.IsUndecided(link);) {
+    const Status status = co_await chain_.TryCommit(link);
+    if (status.ok() || !chain_.IsUndecided(link) || state_.IsRetired()) break;
+    LogDebug("a commit attempt failed",
+             {{"shard", state_.GetShardId()}, {"part", link->identity.id}, {"error", status}});
+    HandleFailedAttempt(status);
+    co_await SleepFor(context_.runtime.clock, backoff.GetNextDelay());
+  }
+  const CommitTrace trace = link->trace;
+  const auto first = std::ranges::find(in_flight_, group.front());
+  in_flight_.erase(first, first + std::ssize(group));
+  if (chain_.FinishLink(link)) {
+    commit_time_ = context_.GetTime();
+    slow_commits_.RecordCommit(trace, commit_time_);
+    context_.counters.RecordCommit(trace, commit_time_);
+    for (size_t index = 0; index < group.size(); ++index) {
+      group[index]->result.SetValue(inserted_counts[index]);
+    }
+  } else {
+    queue_.insert(queue_.begin(), group.begin(), group.end());
+  }
+  if (chain_.IsEmpty()) peers_.EndCommit();
+  changed_.NotifyAll();
+}
+
+void GroupCommitter::HandleFailedAttempt(const Status& error) {
+  if (IsRefusal(error)) peers_.SuspendCommits(error);
+  Status cause = peers_.CheckCanCommit();
+  cause.Update(peers_.CheckDiskSpace());
+  if (cause.ok()) return;
+  // Unlike the cause itself, this does not tell a gateway that nothing was stored.
+  const Status uncertain_error =
+      absl::IsResourceExhausted(cause) ? AddContext(cause, "the commit is undecided") : cause;
+  for (const auto& submission : in_flight_) submission->result.SetValue(uncertain_error);
+  FailQueuedSubmissions(cause);
+}
+
+void GroupCommitter::FailQueuedSubmissions(const Status& error) {
+  for (const auto& submission : std::exchange(queue_, {})) submission->result.SetValue(error);
+}
+
+}  // namespace waybill

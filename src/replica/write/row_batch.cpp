@@ -1,0 +1,207 @@
+#include "replica/write/row_batch.h"
+
+#include <algorithm>
+
+#include "part/row_order.h"
+
+namespace waybill {
+namespace {
+
+// Each row may take a few disk reads.
+constexpr size_t kRowsPerStep = 64;
+
+// Carries the hash, so that most comparisons do not touch the row.
+struct SortKey {
+  uint64_t hash;
+  RowView row;
+  size_t batch_index;
+
+  bool operator<(const SortKey& other) const {
+    return hash != other.hash ? hash < other.hash : row < other.row;
+  }
+  bool operator==(const SortKey& other) const { return hash == other.hash && row == other.row; }
+};
+
+// The rows of a batch are views of one buffer, in the client's order.
+std::pair<size_t, const char*> GetArrivalPosition(const SortKey& key) {
+  return {key.batch_index, key.row.GetBytes().data()};
+}
+
+}  // namespace
+
+StatusOr<std::shared_ptr<RowBatch>> RowBatch::Parse(std::string bytes, HashRange hash_range,
+                                                    std::span<const uint64_t> order_versions) {
+  auto batch = std::make_shared<RowBatch>();
+  batch->bytes_ = std::move(bytes);
+  ASSIGN_OR_RETURN(batch->rows_, ParseRows(batch->bytes_));
+  batch->input_row_count_ = batch->rows_.size();
+  if (!order_versions.empty() && order_versions.size() != batch->rows_.size()) {
+    return MakeError(StatusCode::kInvalidArgument, "{} rows have {} order_versions",
+                     batch->rows_.size(), order_versions.size());
+  }
+  for (size_t index = 0; index < order_versions.size(); ++index) {
+    batch->order_versions_.emplace_back(batch->rows_[index].GetBytes().data(),
+                                        order_versions[index]);
+  }
+
+  std::vector<SortKey> keys;
+  keys.reserve(batch->rows_.size());
+  for (const RowView row : batch->rows_) {
+    if (!hash_range.Contains(row.GetHash())) {
+      return MakeError(StatusCode::kInvalidArgument, "row hash {:#x} is outside [{:#x}, {:#x}]",
+                       row.GetHash(), hash_range.first, hash_range.last);
+    }
+    keys.push_back({row.GetHash(), row, 0});
+  }
+  // Of equal rows the first stays, since its position orders it among equal times.
+  std::sort(keys.begin(), keys.end(), [](const SortKey& left, const SortKey& right) {
+    return left == right ? GetArrivalPosition(left) < GetArrivalPosition(right) : left < right;
+  });
+  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+
+  batch->rows_.clear();
+  batch->digests_.reserve(keys.size());
+  batch->keys_.reserve(keys.size());
+  for (const SortKey& key : keys) {
+    batch->rows_.push_back(key.row);
+    batch->digests_.push_back(key.row.ComputeDigest());
+    batch->keys_.push_back({key.row.GetTime(), key.hash, batch->digests_.back()});
+  }
+  std::ranges::sort(batch->keys_, {}, &RowKey::time_us);
+  return batch;
+}
+
+std::optional<uint64_t> RowBatch::FindOrderVersion(RowView row) const {
+  if (order_versions_.empty()) return std::nullopt;
+  return std::ranges::lower_bound(order_versions_, std::pair(row.GetBytes().data(), uint64_t{0}))
+      ->second;
+}
+
+bool RowBatch::HasRowWithin(const ManifestEntry& entry) const {
+  return std::ranges::any_of(rows_, [&](RowView row) {
+    return entry.part.time_range.Contains(row.GetTime()) &&
+           entry.visible_range.Contains(row.GetHash());
+  });
+}
+
+bool RowBatch::HasInputRowWithin(const ManifestEntry& entry) const {
+  const TimeRange times = entry.part.time_range;
+  return std::any_of(std::ranges::lower_bound(keys_, times.first, {}, &RowKey::time_us),
+                     std::ranges::upper_bound(keys_, times.last, {}, &RowKey::time_us),
+                     [&](const RowKey& key) { return entry.visible_range.Contains(key.hash); });
+}
+
+StatusOr<CandidateParts> RowBatch::SelectCandidates(const PartIndex& index,
+                                                    LogIndex checked_version) const {
+  std::vector<VisiblePart> candidates;
+  const auto matches = index.GetSearchIndex().SelectByRows(keys_, checked_version);
+  for (const LivePart* part : matches.parts) {
+    if (part->stored) {
+      candidates.push_back(part->Pin());
+    } else if (!part->merge_inputs.empty()) {
+      for (const LivePart& input : part->merge_inputs) {
+        if (input.entry.insert_versions.last > checked_version) candidates.push_back(input.Pin());
+      }
+    } else if (HasRowWithin(part->entry)) {
+      return MakeError(StatusCode::kUnavailable, "part {}, which may hold these events, is missing",
+                       part->entry.part.id);
+    }
+  }
+  return CandidateParts{std::move(candidates), std::min(matches.key_count, rows_.size())};
+}
+
+Status RowBatch::RemoveStoredRows(const Part& part, ReadMode mode,
+                                  absl::FunctionRef<void()> on_progress) {
+  // A part of one hash slice concerns few rows of a large batch.
+  const HashRange hash_range = part.GetInfo().hash_range;
+  const size_t begin =
+      std::ranges::lower_bound(rows_, hash_range.first, {}, &RowView::GetHash) - rows_.begin();
+  const size_t end =
+      std::ranges::upper_bound(rows_, hash_range.last, {}, &RowView::GetHash) - rows_.begin();
+  std::vector<bool> is_stored;
+  for (size_t offset = begin; offset < end; offset += kRowsPerStep) {
+    const size_t count = std::min(kRowsPerStep, end - offset);
+    std::vector<uint32_t> indexes;
+    RETURN_IF_ERROR(part.FindRows(std::span(rows_).subspan(offset, count),
+                                  std::span(digests_).subspan(offset, count), mode, indexes));
+    if (!indexes.empty()) is_stored.resize(rows_.size());
+    for (const uint32_t index : indexes) is_stored[offset + index] = true;
+    on_progress();
+  }
+  if (is_stored.empty()) return OkStatus();
+  size_t kept_count = 0;
+  for (size_t index = 0; index < rows_.size(); ++index) {
+    if (is_stored[index]) {
+      stored_hash_range_.Include(rows_[index].GetHash());
+      stored_time_range_.Include(rows_[index].GetTime());
+    } else {
+      rows_[kept_count] = rows_[index];
+      digests_[kept_count++] = digests_[index];
+    }
+  }
+  rows_.resize(kept_count);
+  digests_.resize(kept_count);
+  return OkStatus();
+}
+
+bool RowBatch::HasRowIn(const Part& part) const {
+  std::vector<uint32_t> indexes;
+  return !part.FindRows(rows_, digests_, ReadMode::kCachedOnly, indexes).ok() || !indexes.empty();
+}
+
+StatusOr<GroupPart> BuildGroupPart(const PartIdentity& identity,
+                                   std::span<const std::shared_ptr<RowBatch>> batches,
+                                   uint64_t first_order_version) {
+  std::vector<SortKey> keys;
+  for (size_t index = 0; index < batches.size(); ++index) {
+    for (const RowView row : batches[index]->GetRows()) keys.push_back({row.GetHash(), row, index});
+  }
+  if (batches.size() > 1) {
+    std::stable_sort(keys.begin(), keys.end());
+    keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+  }
+  GroupPart group{.inserted_counts = std::vector<uint64_t>(batches.size())};
+  // New rows follow the reinserted ones, which may come from further along the log or the clock.
+  uint64_t first_version = first_order_version != 0 ? first_order_version : identity.commit_version;
+  for (const auto& batch : batches) {
+    for (const RowView row : batch->GetRows()) {
+      const std::optional<uint64_t> version = batch->FindOrderVersion(row);
+      if (!version) break;
+      if (!IsLowerOrder(*version, first_version)) first_version = *version + 1;
+    }
+  }
+  uint64_t last_version = first_version;
+  std::vector<RowView> rows;
+  rows.reserve(keys.size());
+  std::vector<uint64_t> order_versions;
+  order_versions.reserve(keys.size());
+  std::vector<size_t> tie_indexes;  // The new rows with the current shipment and time.
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const SortKey& key = keys[index];
+    rows.push_back(key.row);
+    const std::optional<uint64_t> version = batches[key.batch_index]->FindOrderVersion(key.row);
+    order_versions.push_back(version.value_or(first_version));
+    ++group.inserted_counts[key.batch_index];
+    if (!version) tie_indexes.push_back(index);
+    if (index + 1 < keys.size() && key.hash == keys[index + 1].hash &&
+        IsTie(key.row, keys[index + 1].row))
+      continue;
+    std::ranges::sort(tie_indexes, {},
+                      [&](size_t tie_index) { return GetArrivalPosition(keys[tie_index]); });
+    for (size_t rank = 1; rank < tie_indexes.size(); ++rank) {
+      order_versions[tie_indexes[rank]] += rank;
+      last_version = std::max(last_version, first_version + rank);
+    }
+    tie_indexes.clear();
+  }
+  // A reinserted row may be this node's first sign of the finalize.
+  group.order_version = IsClockOrder(last_version) ? last_version : 0;
+  group.commit_version = IsClockOrder(last_version) ? identity.commit_version : last_version;
+  PartIdentity final_identity = identity;
+  final_identity.commit_version = group.commit_version;
+  ASSIGN_OR_RETURN(group.part,
+                   Part::OpenFromMemory(EncodePart(final_identity, rows, order_versions)));
+  return group;
+}
+
+}  // namespace waybill

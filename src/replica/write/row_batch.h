@@ -1,0 +1,80 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "part/part_writer.h"
+#include "replica/state/part_index.h"
+
+namespace waybill {
+
+struct CandidateParts {
+  std::vector<VisiblePart> parts;
+  size_t row_count = 0;  // Of the rows that no loaded filter has ruled out. An estimate.
+};
+
+// The rows of one write request. Rows that turn out to be stored already are removed from it.
+class RowBatch {
+ public:
+  // Checks, sorts and deduplicates the concatenated rows, which must lie within hash_range.
+  // order_versions is as in proto::WriteRequest.
+  static StatusOr<std::shared_ptr<RowBatch>> Parse(std::string bytes, HashRange hash_range,
+                                                   std::span<const uint64_t> order_versions = {});
+
+  // Includes the rows that have been removed.
+  size_t GetInputRowCount() const { return input_row_count_; }
+  size_t GetByteCount() const { return bytes_.size(); }
+  std::span<const RowView> GetRows() const { return rows_; }
+  // Empty for a new row. row is one of GetRows().
+  std::optional<uint64_t> FindOrderVersion(RowView row) const;
+  // Of all input rows.
+  int64_t GetMinTime() const { return keys_.empty() ? TimeRange().last : keys_.front().time_us; }
+  // Hulls of the rows that were found in stored parts. Empty if there are none.
+  HashRange GetStoredHashRange() const { return stored_hash_range_; }
+  TimeRange GetStoredTimeRange() const { return stored_time_range_; }
+
+  // Whether entry's ranges contain an input row, removed or not.
+  bool HasInputRowWithin(const ManifestEntry& entry) const;
+
+  // Pins the parts that may hold one of the rows and have rows inserted after checked_version.
+  // Fails with kUnavailable if one of them is missing.
+  StatusOr<CandidateParts> SelectCandidates(const PartIndex& index, LogIndex checked_version) const;
+  // Removes the rows that part contains. Changes nothing if it fails.
+  // on_progress is called after each bounded amount of work.
+  Status RemoveStoredRows(
+      const Part& part, ReadMode mode, absl::FunctionRef<void()> on_progress = [] {});
+  // part is memory-backed.
+  bool HasRowIn(const Part& part) const;
+
+ private:
+  bool HasRowWithin(const ManifestEntry& entry) const;
+
+  std::string bytes_;
+  size_t input_row_count_ = 0;
+  std::vector<RowView> rows_;
+  std::vector<uint64_t> digests_;
+  std::vector<std::pair<const char*, uint64_t>> order_versions_;  // By the address of the row.
+  std::vector<RowKey> keys_;  // Sorted by time. It keeps the keys of removed rows.
+  HashRange stored_hash_range_ = HashRange::MakeEmpty();
+  TimeRange stored_time_range_ = TimeRange::MakeEmpty();
+};
+
+struct GroupPart {
+  std::shared_ptr<const Part> part;
+  // For each batch, how many of its rows are not in an earlier batch of the group too.
+  std::vector<uint64_t> inserted_counts;
+  uint64_t commit_version = 0;
+  uint64_t order_version = 0;  // No row has a higher one. 0 unless it is from the clock.
+};
+
+// Encodes the union of the batches' rows, which must not be empty. The new rows of one shipment and
+// time get consecutive order versions from first_order_version on, in their order of arrival.
+// If that is 0, they start at the commit version, which then rises to the highest order version.
+StatusOr<GroupPart> BuildGroupPart(const PartIdentity& identity,
+                                   std::span<const std::shared_ptr<RowBatch>> batches,
+                                   uint64_t first_order_version = 0);
+
+}  // namespace waybill

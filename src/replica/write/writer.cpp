@@ -1,0 +1,264 @@
+#include "replica/write/writer.h"
+
+#include <algorithm>
+#include <memory>
+#include <set>
+
+#include "event/expiry.h"
+#include "manifest/holder_digest.h"
+#include "manifest/retention.h"
+
+namespace waybill {
+namespace {
+
+// Each forward goes to a replica that is earlier in the takeover order.
+constexpr uint32_t kMaxHopCount = 2;
+constexpr Duration kCommitTimeout = 2s;
+constexpr Duration kForwardTimeout = 4s;
+constexpr Duration kHandoverTimeout = 100ms;
+constexpr Duration kHandoverPollInterval = 5ms;
+constexpr Duration kConfirmTimeout = 500ms;
+constexpr Duration kClientIdleDelay = 1s;
+constexpr size_t kMaxInlineBytes = 256 * kKiB;
+// Less than this leaves the groups far from full, so a slow commit is then no sign of overload.
+constexpr size_t kMinBacklogBytes = 2 * kMiB;
+
+// A slow writer's refusal can bring a request here before its announcement arrives. A forward would
+// then cross the slow link four times, so it is worth waiting one round trip first.
+Task<> WaitForHandover(NodeContext& context, PeerGroup& peers, NodeId writer) {
+  const TimePoint deadline =
+      context.GetTime() + std::min(context.slowness->GetRoundTrip(writer), kHandoverTimeout);
+  while (context.GetTime() + kHandoverPollInterval <= deadline && peers.ChooseWriter() == writer) {
+    co_await SleepFor(context.runtime.clock, kHandoverPollInterval);
+  }
+}
+
+}  // namespace
+
+Writer::Writer(NodeContext& context, ShardState& state, CoordinatorSession& session,
+               PeerGroup& peers, Reconciler& reconciler)
+    : context_(context),
+      state_(state),
+      peers_(peers),
+      checker_(context, state, session, peers, reconciler),
+      committer_(context, state, session, peers, checker_) {}
+
+Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest request) {
+  peers_.UpdateStanding();
+  NodeId writer = peers_.ChooseWriter();
+  if (writer != context_.node_id && !request.is_first_attempt() && request.hop_count() == 0) {
+    co_await WaitForHandover(context_, peers_, writer);
+    writer = peers_.ChooseWriter();
+  }
+  bool was_forwarded = false;
+  bool has_lost_reply = false;
+  // A gateway takes an unchanged refusal as proof that no row was stored.
+  const auto annotate_error = [&was_forwarded](const Status& error) {
+    return was_forwarded && absl::IsResourceExhausted(error)
+               ? AddContext(error, "the previous writer may have stored the rows")
+               : error;
+  };
+  if (Peer* peer = peers_.FindPeer(writer)) {
+    // Only a gateway's retry may have no other route. A forwarder has usually missed the handover.
+    if ((request.is_first_attempt() || request.hop_count() > 0) && context_.slowness->IsSlow()) {
+      co_return MakeError(StatusCode::kUnavailable, "node {} is now the writer of shard {}", writer,
+                          state_.GetShardId());
+    }
+    if (request.hop_count() >= kMaxHopCount) {
+      co_return MakeError(StatusCode::kUnavailable, "the replicas of shard {} disagree on a writer",
+                          state_.GetShardId());
+    }
+    request.set_hop_count(request.hop_count() + 1);
+    const std::string address(peers_.GetRecipient(*peer).address);
+    auto response = co_await context_.rpc.Call(kWriteMethod, peers_.GetRecipient(*peer), request,
+                                               kForwardTimeout);
+    writer = peers_.ChooseWriter();
+    if (response.ok() || writer != context_.node_id) co_return response;
+    was_forwarded = true;
+    has_lost_reply = !context_.rpc.IsReachable(address);
+  }
+  CO_RETURN_IF_ERROR(peers_.CheckCanCommit());
+  const size_t byte_count = request.rows().size();
+  CO_RETURN_IF_ERROR(annotate_error(CheckCapacity(byte_count)));
+  const size_t large_byte_count = byte_count > kMaxInlineBytes ? byte_count : 0;
+  admitted_bytes_ += byte_count;
+  large_request_bytes_ += large_byte_count;
+  const bool has_backlog = GetQueuedBytes() >= kMinBacklogBytes;
+  const auto admission = admission_times_.insert(admission_times_.end(), context_.GetTime());
+  if (!request.is_background()) client_write_time_ = *admission;
+  auto response = co_await WriteRows(request);
+  if (response.ok() && request.is_background()) {
+    response->set_has_client_writes(client_write_time_ > *admission - kClientIdleDelay);
+  }
+  if (response.ok() && !has_backlog) {
+    response->set_service_time_us((context_.GetTime() - *admission) / 1us);
+  }
+  monitor_.RecordResult(response.status());
+  admission_times_.erase(admission);
+  admitted_bytes_ -= byte_count;
+  large_request_bytes_ -= large_byte_count;
+  if (!response.ok()) co_return annotate_error(response.status());
+  response->set_was_repeated(has_lost_reply);
+  co_return response;
+}
+
+// A backfill has its own limit, so that it cannot cause the refusal of other writes.
+size_t Writer::GetQueuedBytes() const {
+  return admitted_bytes_ - std::min(admitted_bytes_, checker_.GetBackfillByteCount());
+}
+
+Status Writer::CheckCapacity(size_t byte_count) const {
+  const WriteOptions& options = context_.options.write;
+  const bool is_delayed = !admission_times_.empty() &&
+                          context_.GetTime() - admission_times_.front() > options.max_queue_delay;
+  size_t max_byte_count = is_delayed ? options.max_delayed_bytes : options.max_queued_bytes;
+  // Large requests must not lock out the small shares of batches that span all shards.
+  if (byte_count <= kMaxInlineBytes) {
+    max_byte_count = std::max(max_byte_count, large_request_bytes_ + options.max_delayed_bytes);
+  }
+  const size_t queued_bytes = GetQueuedBytes();
+  if (queued_bytes > 0 && queued_bytes + byte_count > max_byte_count) {
+    ++context_.counters.queue_refusal_count;
+    return MakeError(StatusCode::kResourceExhausted, "shard {} has {} bytes of writes waiting",
+                     state_.GetShardId(), admitted_bytes_);
+  }
+  if (state_.IsMergeBacklogFull()) {
+    const PartIndex& index = state_.GetIndex();
+    ++context_.counters.merge_backlog_refusal_count;
+    return MakeError(StatusCode::kResourceExhausted,
+                     "shard {} has {} parts of {} bytes waiting for a merge", state_.GetShardId(),
+                     index.GetInsertParts().size(), index.GetInsertPartBytes());
+  }
+  return OkStatus();
+}
+
+Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& request) {
+  const TimePoint arrival_time = context_.GetTime();
+  const bool is_small = request.rows().size() <= kMaxInlineBytes;
+  auto parse = [rows = std::move(*request.mutable_rows()), versions = request.order_versions(),
+                hash_range = state_.GetHashRange()]() mutable {
+    return RowBatch::Parse(std::move(rows), hash_range, {versions.data(), size_t(versions.size())});
+  };
+  CO_ASSIGN_OR_RETURN(
+      const std::shared_ptr<RowBatch> batch,
+      is_small ? parse()
+               : co_await RunOnWorker(context_.runtime.workers, Lane::kCompute, std::move(parse)));
+
+  CO_RETURN_IF_ERROR(CheckCutoff(*batch));
+  const size_t distinct_row_count = batch->GetRows().size();
+  LogIndex checked_version = 0;
+  std::optional<TimePoint> deadline;
+  StatusOr<uint64_t> inserted_count = MakeWouldBlockError();
+  while (IsWouldBlock(inserted_count.status())) {
+    CO_RETURN_IF_ERROR(co_await checker_.CheckBatch(batch, checked_version, request.is_live()));
+    // Counted from here, so that a long first check is not wasted.
+    if (!deadline) deadline = context_.GetTime() + kCommitTimeout;
+    inserted_count = batch->GetRows().empty()
+                         ? 0
+                         : co_await committer_.CommitBatch(batch, checked_version, arrival_time,
+                                                           *deadline, request.write_id());
+  }
+  CO_RETURN_IF_ERROR(inserted_count.status());
+  WriteReceipts::Lookup receipt;
+  if (!batch->GetStoredHashRange().IsEmpty()) {
+    CO_ASSIGN_OR_RETURN(receipt,
+                        co_await ConfirmDuplicates(*batch, checked_version, request.write_id()));
+  }
+  // Also without a stored row, since an earlier attempt may have been in the same commit group.
+  receipt.Merge(committer_.GetReceipts().FindReceipt(request.write_id()));
+  if (*inserted_count == distinct_row_count) receipt.history = Duration::max();
+  // An attempt that commits leaves no row for a later one, so this receipt would be its own.
+  const uint64_t earlier_count = *inserted_count == 0 ? receipt.inserted_count : 0;
+  // The reply to a commit brings the cutoff. Without one, only a recent sync does.
+  if (*inserted_count == 0 && state_.GetCurrentTime() < arrival_time - kMaxCutoffAge) {
+    co_return MakeError(StatusCode::kUnavailable,
+                        "the writer of shard {} has not heard from a coordinator for {} ms",
+                        state_.GetShardId(), kMaxCutoffAge / 1ms);
+  }
+  CO_RETURN_IF_ERROR(CheckCutoff(*batch));
+
+  proto::WriteResponse response;
+  response.set_inserted_count(
+      std::min<uint64_t>(*inserted_count + earlier_count, batch->GetInputRowCount()));
+  response.set_duplicate_count(batch->GetInputRowCount() - response.inserted_count());
+  response.set_earlier_inserted_count(earlier_count);
+  if (response.duplicate_count() > 0 && context_.topology->HasFeature(kReceiptHistoryFeature)) {
+    response.set_receipt_history_us(receipt.history / 1us);
+  }
+  if (const proto::Shard* const shard = context_.topology->FindShard(state_.GetShardId());
+      shard != nullptr && response.inserted_count() == 0) {
+    response.set_holder_digest(ComputeHolderDigest(*context_.topology, *shard));
+  }
+  const auto token =
+      context_.log_history.FindTokenPosition(state_.GetVersion(), state_.GetPosition());
+  if (!token) {
+    co_return MakeError(StatusCode::kUnavailable,
+                        "the writer of shard {} has no log position for version {:#x} yet",
+                        state_.GetShardId(), state_.GetVersion());
+  }
+  response.set_version(token->index());
+  response.set_history_id(token->history_id());
+  response.set_writer_node_id(context_.node_id);
+  co_return response;
+}
+
+Status Writer::CheckCutoff(const RowBatch& batch) const {
+  const int64_t cutoff_us = std::max(state_.GetCutoff(), context_.topology->GetCutoff());
+  const Status status = CheckNotExpired(batch.GetMinTime(), cutoff_us);
+  return status.ok() ? status : MakeOutdatedCutoffError(status);
+}
+
+// The part that holds a duplicate had two holders when it committed, but may have lost one since.
+Task<StatusOr<WriteReceipts::Lookup>> Writer::ConfirmDuplicates(const RowBatch& batch,
+                                                                LogIndex version,
+                                                                uint64_t write_id) {
+  proto::ConfirmRowsRequest request;
+  request.set_version(version);
+  request.set_write_id(write_id);
+  ToProto(batch.GetStoredHashRange(), request.mutable_hash_range());
+  ToProto(batch.GetStoredTimeRange(), request.mutable_time_range());
+  // The ranges are hulls, so they can span a lost part that has none of the rows.
+  for (const auto& [key, part] : state_.GetIncompletePartsByVersion()) {
+    if (part->is_unavailable && !batch.HasInputRowWithin(part->entry)) {
+      ToProto(part->entry.part.id, request.add_excluded_parts());
+    }
+  }
+  // A vote may outlive this call.
+  const auto receipt = std::make_shared<WriteReceipts::Lookup>();
+  const auto record_receipt = [receipt](const proto::HoldResponse& response) {
+    // Only a holder is known to have seen the commits up to version.
+    const uint64_t history_us = response.is_holder() ? response.receipt_history_us() : 0;
+    receipt->Merge(
+        {response.inserted_count(), std::min<uint64_t>(history_us, Duration::max() / 1us) * 1us});
+  };
+  HolderPoll poll(context_.runtime.clock, tasks_);
+  poll.AddVote(peers_.MakeOwnVote(WaitUntilRowsHeld(request)));
+  for (Peer* peer : peers_.GetPeers()) {
+    if (!peers_.IsUsable(*peer)) continue;
+    poll.AddVote(
+        peers_.RequestVote(kConfirmRowsMethod, *peer, request, kCommitTimeout, record_receipt));
+  }
+  if (co_await poll.WaitForQuorum(context_.GetTime() + kCommitTimeout,
+                                  std::bind_front(&PeerGroup::NeedsAnotherRack, &peers_))) {
+    co_return *receipt;
+  }
+  co_return MakeError(StatusCode::kUnavailable,
+                      "fewer than two replicas of shard {} hold the events that were sent before",
+                      state_.GetShardId());
+}
+
+Task<Status> Writer::WaitUntilRowsHeld(proto::ConfirmRowsRequest request) {
+  std::set<PartId> excluded_parts;
+  for (const proto::PartId& id : request.excluded_parts()) excluded_parts.insert(FromProto(id));
+  const bool is_held = co_await state_.GetChangeSignal().WaitUntil(
+      context_.runtime.clock, context_.GetTime() + kConfirmTimeout, [&] {
+        return state_.GetVersion() >= request.version() &&
+               state_.HoldsRows({0, request.version()}, FromProto(request.hash_range()),
+                                FromProto(request.time_range()), excluded_parts);
+      });
+  if (is_held) co_return OkStatus();
+  co_return MakeError(StatusCode::kUnavailable, "a part of version {:#x} is missing",
+                      request.version());
+}
+
+}  // namespace waybill

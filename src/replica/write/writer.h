@@ -1,0 +1,51 @@
+#pragma once
+
+#include <list>
+
+#include "replica/write/group_committer.h"
+#include "replica/write/write_monitor.h"
+
+namespace waybill {
+
+// Serves write requests: it forwards them to the shard's writer, or is the writer.
+class Writer {
+ public:
+  Writer(NodeContext& context, ShardState& state, CoordinatorSession& session, PeerGroup& peers,
+         Reconciler& reconciler);
+
+  void Start() {
+    committer_.Start();
+    monitor_.Start();
+  }
+
+  GroupCommitter& GetCommitter() { return committer_; }
+  size_t GetAdmittedBytes() const { return admitted_bytes_; }
+
+  Task<StatusOr<proto::WriteResponse>> HandleWrite(proto::WriteRequest request);
+
+  // Succeeds once this replica durably holds every row of request.version within its ranges.
+  Task<Status> WaitUntilRowsHeld(proto::ConfirmRowsRequest request);
+
+ private:
+  size_t GetQueuedBytes() const;
+  Status CheckCapacity(size_t byte_count) const;
+  Task<StatusOr<proto::WriteResponse>> WriteRows(proto::WriteRequest& request);
+  Status CheckCutoff(const RowBatch& batch) const;
+  // Resolves to what the confirming peers know of an earlier attempt with write_id.
+  Task<StatusOr<WriteReceipts::Lookup>> ConfirmDuplicates(const RowBatch& batch, LogIndex version,
+                                                          uint64_t write_id);
+
+  NodeContext& context_;
+  ShardState& state_;
+  PeerGroup& peers_;
+  DuplicateChecker checker_;
+  GroupCommitter committer_;
+  TimePoint client_write_time_ = TimePoint::min();
+  size_t admitted_bytes_ = 0;
+  size_t large_request_bytes_ = 0;        // Part of admitted_bytes_.
+  std::list<TimePoint> admission_times_;  // Of the requests in progress, oldest first.
+  WriteMonitor monitor_{context_, state_, peers_, admission_times_};
+  TaskScope tasks_;
+};
+
+}  // namespace waybill

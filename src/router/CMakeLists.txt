@@ -1,0 +1,1 @@
+waybill_add_layer(router waybill_coordinator_client waybill_query)

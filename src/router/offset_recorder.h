@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <map>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "coordinator_client/coordinator_client.h"
+#include "router/topology_watcher.h"
+#include "router/zone_verifier.h"
+
+namespace waybill {
+
+// A node's part in keeping the record of manifest/used_offsets.h.
+class OffsetRecorder {
+ public:
+  OffsetRecorder(Clock& clock, CoordinatorClient& coordinators, TopologyWatcher& topology,
+                 ZoneVerifier& verifier)
+      : clock_(clock), coordinators_(coordinators), topology_(topology), verifier_(verifier) {}
+
+  // Returns BatchOptions::changed_times. It omits those for which this node's own tzdata may be
+  // wrong, since another node may accept them.
+  Task<std::vector<TimeRange>> FetchChangedTimes(absl::TimeZone time_zone);
+
+  // Succeeds once rows with times, from local times of time_zone, may be written. The verifier has
+  // accepted times, and their parser had refused_times from FetchChangedTimes.
+  Task<Status> RecordTimes(absl::TimeZone time_zone, const TimeCover& times,
+                           std::span<const TimeRange> refused_times);
+
+ private:
+  // The topology's record, unpacked. The result is valid until the next suspension.
+  const proto::UsedOffsets& GetRecord();
+  // Covers the times that are recorded under any name of time_zone.
+  StatusOr<std::vector<TimeRange>> ListLocalChanges(absl::TimeZone time_zone);
+  // Returns once this node's topology has the addition.
+  Task<Status> ExtendRecord(absl::TimeZone time_zone, const TimeCover& times,
+                            const proto::UsedOffsets& required);
+
+  Clock& clock_;
+  CoordinatorClient& coordinators_;
+  TopologyWatcher& topology_;
+  ZoneVerifier& verifier_;
+  proto::UsedOffsets record_;
+  std::set<std::string> recorded_zone_names_;
+  std::multiset<std::string> pending_zone_names_;  // One for each ExtendRecord in progress.
+  std::map<std::string, std::string> zone_paths_;  // From ResolveZonePaths.
+  Signal extension_ended_;
+};
+
+}  // namespace waybill

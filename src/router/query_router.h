@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/budget.h"
+#include "query/query_limits.h"
+#include "query/scan_order.h"
+#include "router/replica_reader.h"
+#include "router/write_router.h"
+
+namespace waybill {
+
+// Sends a query to a replica of each shard that can hold its rows, and combines the answers. The
+// result covers all of those shards, or is an error. Destroying a task cancels the replicas' work.
+class QueryRouter {
+ public:
+  QueryRouter(Runtime& runtime, RpcClient& rpc, const SharedTopology& topology,
+              ReplicaReader& reader, const WriteRouter& writer);
+
+  // Each ignores request.hash_range and request.control.
+
+  // Returns the body of the HTTP response.
+  Task<StatusOr<std::string>> ComputeAggregates(proto::AggregateRequest request, Duration timeout);
+  // More rows follow the page exactly if it is truncated.
+  Task<StatusOr<std::shared_ptr<const RowPage>>> ReadPage(proto::ScanRequest request,
+                                                          Duration timeout);
+  // For a result that waits for another query.
+  StatusOr<Reservation> ReserveMemory(size_t byte_count);
+
+ private:
+  template <typename Request, typename Response>
+  class FanOut;
+
+  // A query's destructor only queues its cancellations, since the node itself may be stopping.
+  struct CancellationQueue {
+    std::vector<std::pair<uint64_t, HashRange>> calls;  // With their query ids.
+    Signal call_added;
+  };
+
+  size_t ComputeMaxCallCount() const;
+  Task<> SendCancellations();
+
+  Runtime& runtime_;
+  RpcClient& rpc_;
+  const SharedTopology& topology_;
+  ReplicaReader& reader_;
+  const WriteRouter& writer_;
+  Budget query_budget_{kMaxRunningQueryCount};
+  Budget memory_budget_{kQueryMemoryBytes};
+  std::shared_ptr<CancellationQueue> cancellations_ = std::make_shared<CancellationQueue>();
+  TaskScope tasks_;
+};
+
+}  // namespace waybill

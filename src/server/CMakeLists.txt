@@ -1,0 +1,1 @@
+waybill_add_layer(server waybill_coordinator waybill_node waybill_process absl::synchronization)

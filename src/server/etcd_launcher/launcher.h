@@ -1,0 +1,14 @@
+// `waybill etcd`.
+#pragma once
+
+#include <string>
+
+#include "server/etcd_launcher/etcd_command.h"
+
+namespace waybill {
+
+// Waits until the member can start safely, and then runs etcd until that exits. While it waits, it
+// tells the other launchers about its log, at its peer address.
+Status RunEtcdLauncher(EtcdConfig config);
+
+}  // namespace waybill
