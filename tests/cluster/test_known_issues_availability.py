@@ -1,4 +1,4 @@
-"""Open bugs beside absent nodes. The README's known issues describe each."""
+"""Open bugs beside absent nodes. See docs/known-issues.md."""
 
 import contextlib
 import signal

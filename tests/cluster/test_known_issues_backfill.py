@@ -1,4 +1,4 @@
-"""Open bugs of live batches beside a backfill. The README's known issues describe each."""
+"""Open bugs of live batches beside a backfill. See docs/known-issues.md."""
 
 import concurrent.futures
 import contextlib

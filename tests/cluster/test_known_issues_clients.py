@@ -1,4 +1,4 @@
-"""Open bugs of the client commands and the proxy recipes. The README lists them."""
+"""Open bugs of the client commands and the proxy recipes. See docs/known-issues.md."""
 
 import re
 import time

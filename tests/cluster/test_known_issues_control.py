@@ -1,4 +1,4 @@
-"""Known issues of etcd and `recover`. The README describes them."""
+"""Known issues of etcd and `recover`. See docs/known-issues.md."""
 
 import time
 

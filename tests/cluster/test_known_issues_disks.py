@@ -1,4 +1,4 @@
-"""Open bugs beside faulty disks. The README's known issues describe each."""
+"""Open bugs beside faulty disks. See docs/known-issues.md."""
 
 import contextlib
 import os

@@ -1,4 +1,4 @@
-"""Open bugs of outdated etcd launchers and settings. The README's known issues describe each."""
+"""Open bugs of outdated etcd launchers and settings. See docs/known-issues.md."""
 
 from harness.commands import start_waybill
 from harness.disk_faults import wipe_directory

@@ -1,4 +1,4 @@
-"""Open bugs in the values of fields and their matching. The README lists them."""
+"""Open bugs in the values of fields and their matching. See docs/known-issues.md."""
 
 from harness.known_issues import expect_known_issue, mark_known_issue
 

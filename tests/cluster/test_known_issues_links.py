@@ -1,4 +1,4 @@
-"""Link faults that stop a cluster. The README's known issues describe them."""
+"""Link faults that stop a cluster. See docs/known-issues.md."""
 
 import time
 

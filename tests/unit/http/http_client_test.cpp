@@ -106,7 +106,13 @@ constexpr std::string_view kChunkedPrefix =
 
 TEST_F(HttpClientTest, SendsTheHeadersAndTheBody) {
   CreateClient({"http://first:80/"});
-  EXPECT_EQ(FetchBody({"POST", "/v1/events", "text/csv", "gzip", "rowsEND"}).value(), "ok");
+  EXPECT_EQ(FetchBody({.method = "POST",
+                       .target = "/v1/events",
+                       .content_type = "text/csv",
+                       .content_encoding = "gzip",
+                       .body = "rowsEND"})
+                .value(),
+            "ok");
   EXPECT_EQ(first_.requests.at(0),
             "POST /v1/events HTTP/1.1\r\nHost: first:80\r\nUser-Agent: waybill\r\n"
             "Content-Type: text/csv\r\n"
