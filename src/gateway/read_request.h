@@ -33,7 +33,6 @@ Status AddBooleanParameter(EndpointCall& call, std::string_view key, const JsonV
 // Moves the members of the JSON body to call.parameters. Those in flag_names are booleans.
 Status ReadBodyParameters(EndpointCall& call, std::initializer_list<std::string_view> flag_names);
 
-
 // Returns a string with room for rows as JSON, unless they have many escapes.
 std::string MakeJsonBuffer(std::string_view rows, size_t row_count);
 
