@@ -90,6 +90,7 @@ TEST_F(GatewayTest, AppliesTheTimeZone) {
   proto::Topology message = topology_->GetMessage();
   AppendUsedOffsets(time_zone.name(), ListZoneOffsets(time_zone), {0, 2 * kSimulatedEpochUs},
                     *message.mutable_used_offsets());
+  message.mutable_used_offsets()->set_version(1);
   topology_ = std::make_shared<Topology>(message);
   const std::string line = R"({"shipment_id":"a","event_time":"2026-03-05 08:00:00"})";
   EXPECT_THAT(GetErrorMessage(IngestLines(line), 400), HasSubstr("timezone"));
