@@ -41,22 +41,28 @@ std::string QuoteString(std::string_view text) {
   return json;
 }
 
-// Returns the comma-separated values of operand, without their escapes and surrounding spaces. It
-// refuses whatever may be meant as syntax: an operator, a leading quote, or an unknown escape.
+Status MakeWhiteSpaceError() {
+  return absl::InvalidArgumentError(
+      "a value starts or ends with white space; remove it, or to match it, write a backslash "
+      "before each space or pass the condition as JSON");
+}
+
+// Returns the comma-separated values of operand, without their escapes and leading spaces. It
+// refuses whatever may be meant as either syntax or text: an operator, a leading quote, an unknown
+// escape, or trailing white space.
 StatusOr<std::vector<std::string>> ParseValues(std::string_view operand) {
   constexpr std::string_view kEscapedCharacters = R"(\,<>='" )";
   std::vector<std::string> values(1);
-  std::string spaces;  // They belong to the value only if more of it follows.
+  bool has_trailing_space = false;  // Unescaped, at the end of the last value.
   for (size_t index = 0; index < operand.size(); ++index) {
     char character = operand[index];
     if (character == ',') {
+      if (has_trailing_space) return MakeWhiteSpaceError();
       values.emplace_back();
       continue;
     }
-    if (absl::ascii_isspace(character)) {
-      spaces += character;
-      continue;
-    }
+    if (absl::ascii_isspace(character) && values.back().empty()) continue;
+    has_trailing_space = absl::ascii_isspace(character);
     if (character == '<' || character == '>' || character == '=') {
       return absl::InvalidArgumentError(
           R"(write one condition in each --where; within a value, write \=, \< or \>)");
@@ -71,10 +77,9 @@ StatusOr<std::vector<std::string>> ParseValues(std::string_view operand) {
       }
       character = operand[++index];
     }
-    if (!values.back().empty()) values.back() += spaces;
-    spaces.clear();
     values.back() += character;
   }
+  if (has_trailing_space) return MakeWhiteSpaceError();
   return values;
 }
 
@@ -124,9 +129,15 @@ Status AddCondition(std::string_view text, std::map<std::string, FieldCondition>
   }
   ASSIGN_OR_RETURN(const Field field, Field::FromName(TrimSpaces(text.substr(0, index)),
                                                       proto::FIELD_MATCHING_LITERAL));
-  ASSIGN_OR_RETURN(const auto values, ParseValues(text.substr(index + match->symbol.size())));
+  const std::string_view operand = text.substr(index + match->symbol.size());
+  ASSIGN_OR_RETURN(const auto values, ParseValues(operand));
   FieldCondition& condition = conditions[field.quoted_name];
   if (match->bound_name.empty()) {
+    // A script makes "id= A" from the value " A". The spaces of "id = A" are only layout.
+    if (!operand.empty() && absl::ascii_isspace(operand.front()) &&
+        !text.substr(0, index).ends_with(' ')) {
+      return MakeWhiteSpaceError();
+    }
     // Flags are ANDed, which one list of values cannot express.
     if (!condition.values.empty()) {
       return absl::InvalidArgumentError(

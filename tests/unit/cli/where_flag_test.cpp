@@ -42,8 +42,25 @@ TEST(WhereFlagTest, RefusesEveryUnescapedOperatorLeadingQuoteAndUnknownEscape) {
         "dock>05", "dock<=-007"}) {
     EXPECT_EQ(FormatWhereJson(Flags{text}).status().code(), StatusCode::kInvalidArgument) << text;
   }
-  EXPECT_EQ(FormatWhereJson(Flags{R"(a=YQ\=\=,\'x',C:\\t, \ y z\  )", R"(b>a\,b)", "c=05"}).value(),
+  EXPECT_EQ(FormatWhereJson(Flags{R"(a=YQ\=\=,\'x',C:\\t, \ y z\ )", R"(b>a\,b)", "c=05"}).value(),
             R"({"a":["YQ==","'x'","C:\\t"," y z "],"b":{"gt":"a,b"},"c":["05"]})");
+}
+
+TEST(WhereFlagTest, RefusesWhiteSpaceThatMayBelongToAValue) {
+  for (const char* const text :
+       {"shipment_id=P1 ", "shipment_id = P1 ", "shipment_id=P1 ,P2", "shipment_id=P1\r",
+        R"(shipment_id=P1\  )", "shipment_id= P1", "note= ", "city>a "}) {
+    const Status status = FormatWhereJson(Flags{text}).status();
+    EXPECT_EQ(status.code(), StatusCode::kInvalidArgument) << text;
+    EXPECT_NE(GetMessage(status).find("a backslash before each space"), std::string::npos) << text;
+  }
+  EXPECT_EQ(FormatWhereJson(Flags{R"(shipment_id=P1\ ,\ P2)"}).value(),
+            R"({"shipment_id":["P1 "," P2"]})");
+}
+
+TEST(WhereFlagTest, IgnoresWhiteSpaceAroundAnOperatorAndAfterAComma) {
+  EXPECT_EQ(FormatWhereJson(Flags{"a = b", "c=d e, f", "g = ", "x >= 1", "x< 2"}).value(),
+            R"({"a":["b"],"c":["d e","f"],"g":[null],"x":{"gte":1,"lt":2}})");
 }
 
 TEST(WhereFlagTest, RefusesWhatItCannotExpress) {
