@@ -134,7 +134,8 @@ std::vector<std::string> MakeHttpSeeds() {
   const std::vector<std::string> cursors = MakeCursorSeeds();
   const std::string line = MakeSampleLines(1);
   std::vector<std::string> seeds = {
-      FormatGetRequest("/v1/shipments/S%30/events?limit=5&order=asc&cursor=" + cursors[1],
+      FormatGetRequest("/v1/shipments/S%30/events?limit=5&order=asc&cursor=" + cursors[1] +
+                           FormatCursorToken(kFuzzClusterId, kFirstLogIndex),
                        "Waybill-Token: " + cursors[0] + "\r\n"),
       FormatGetRequest("/v1/export?from=2026-03-05T00:00:00&timezone=Europe/Berlin&"
                        "to=1772716680000&consistency=strong&cursor=" +
