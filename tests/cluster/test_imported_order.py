@@ -342,6 +342,9 @@ def test_finalize_cannot_divide_a_restore_of_another_cluster(new_cluster, tmp_pa
         operation_id = submit_operation(cluster, "restore", tmp_path / "backups")
         result = cluster.run_command("upgrade", "finalize", expected_exit_code=1)
         assert f"operation {operation_id}, a restore" in result.stderr
+        headers = {"Content-Type": "application/json"}
+        response = cluster.get_api().send_request("POST", "/v1/upgrade/finalize", "{}", headers)
+        assert f"operation {operation_id}, a restore" in response.parse_error(409)["message"]
     wait_for_operation(cluster, operation_id)
     finalize_upgrade(cluster)
 

@@ -66,6 +66,8 @@ Task<StatusOr<Response>> OperationHandler::HandleRequest(Method<Request, Respons
     }
     if (response.ok()) request_handler_.FillHeader(response->mutable_header());
     if (!absl::IsFailedPrecondition(response.status())) co_return response;
+    // A finalize expects no topology version, so its refusal is not a conflict with another change.
+    if (std::is_same_v<Request, proto::FinalizeUpgradeRequest>) co_return response;
     if (attempt == kMaxAttemptCount) {
       co_return MakeError(StatusCode::kUnavailable, "the cluster changed during {} attempts: {}",
                           attempt, response.status());
