@@ -124,6 +124,25 @@ uint64_t ConsumeTieCount(std::string_view& cursor) {
   return tie_count;
 }
 
+std::string FormatCursorTies(const CursorTies& ties) {
+  if (ties.count == 0 || !ties.max_order_version) return FormatTieCount(ties.count);
+  return fmt::format("{}{}{:016x}{:016x}", FormatTieCount(ties.count), kTieCountSeparator,
+                     uint64_t(*ties.max_order_version), ties.digest);
+}
+
+std::optional<proto::ReturnedTies> ConsumeReturnedTies(std::string_view& cursor) {
+  const size_t separator_index = cursor.rfind(kTieCountSeparator);
+  if (separator_index == cursor.find(kTieCountSeparator)) return std::nullopt;
+  std::string_view suffix = cursor.substr(separator_index + 1);
+  const auto words = ConsumeHexWords<2>(suffix, "");
+  if (!words || !suffix.empty()) return std::nullopt;
+  cursor = cursor.substr(0, separator_index);
+  proto::ReturnedTies ties;
+  ties.set_max_order_version(int64_t((*words)[0]));
+  ties.set_digest((*words)[1]);
+  return ties;
+}
+
 std::string FormatTimelineCursor(RowView last_row, uint64_t order_version, bool is_descending) {
   return fmt::format("{}{:016x}{}{}", GetTimelinePrefix(is_descending), last_row.GetHash(),
                      FormatTimeAndTieBreaker(last_row), FormatOrderVersion(order_version));

@@ -32,6 +32,18 @@ std::string FormatTieCount(uint64_t tie_count);
 // Removes the suffix from cursor, and returns its count. A malformed one stays, and gives 0.
 uint64_t ConsumeTieCount(std::string_view& cursor);
 
+// In a descending cursor, the fields of proto::ReturnedTies follow that count. Returns both.
+std::string FormatCursorTies(const CursorTies& ties);
+// Removes those fields from cursor. A malformed suffix stays.
+std::optional<proto::ReturnedTies> ConsumeReturnedTies(std::string_view& cursor);
+
+// Moves the result of FormatCursorTies from cursor to a TimelineRequest or a ScanRequest.
+template <typename Request>
+void ConsumeCursorTies(std::string_view& cursor, Request& request) {
+  if (const auto ties = ConsumeReturnedTies(cursor)) *request.mutable_returned_ties() = *ties;
+  request.set_after_tie_count(ConsumeTieCount(cursor));
+}
+
 // Returns the cursor for the rows that follow last_row in its shipment's timeline.
 std::string FormatTimelineCursor(RowView last_row, uint64_t order_version, bool is_descending);
 // Fails if cursor belongs to another shipment or order.

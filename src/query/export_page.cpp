@@ -94,7 +94,7 @@ Status VisitPositions(const ShipmentLookup& lookup, ReadContext& context,
   return OkStatus();
 }
 
-// Sets lookup.after, and after_tie_count, to the position of tie among the rows of lookup.
+// Sets lookup.after, and after_ties.count, to the position of tie among the rows of lookup.
 Status LocateTie(const proto::ExportedTie& tie, ShipmentLookup& lookup, ReadContext& context) {
   const Fingerprint tie_breaker{tie.tie_breaker_high(), tie.tie_breaker_low()};
   if (tie_breaker == Fingerprint{}) return OkStatus();
@@ -109,7 +109,7 @@ Status LocateTie(const proto::ExportedTie& tie, ShipmentLookup& lookup, ReadCont
   bool do_orders_differ = false;
   RETURN_IF_ERROR(VisitPositions(lookup, context, [&](const TimelinePosition& position) {
     const bool is_exported = position <= *lookup.after;
-    lookup.after_tie_count += is_exported;
+    lookup.after_ties.count += is_exported;
     do_orders_differ |= is_exported != (position.tie_breaker <= tie_breaker);
   }));
   if (tie.may_have_row_order() && do_orders_differ) {
@@ -118,7 +118,7 @@ Status LocateTie(const proto::ExportedTie& tie, ShipmentLookup& lookup, ReadCont
                "times now have the timeline's order; use format e2 if the export has started in "
                "cluster version 4, and otherwise start it again");
   }
-  if (tie.tie_count() == 0 || tie.tie_count() == lookup.after_tie_count) return OkStatus();
+  if (tie.tie_count() == 0 || tie.tie_count() == lookup.after_ties.count) return OkStatus();
   return context.refusal = MakeForeignCursorError();
 }
 
@@ -143,7 +143,7 @@ StatusOr<ExportPage> ReadTies(const RangeScan& scan, RowView row,
   proto::ExportedTie& resume_tie = page.resume_tie.emplace();
   resume_tie.set_tie_breaker_high(tie_breaker.high);
   resume_tie.set_tie_breaker_low(tie_breaker.low);
-  resume_tie.set_tie_count(lookup.after_tie_count + rows.size());
+  resume_tie.set_tie_count(lookup.after_ties.count + rows.size());
   return page;
 }
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "query/scan_order.h"
-
 namespace waybill {
 namespace {
 
@@ -14,7 +12,7 @@ class TimelineCollector {
   TimelineCollector(const ShipmentLookup& lookup, size_t max_row_count)
       : order_{lookup.is_descending},
         after_(lookup.after),
-        after_tie_count_(lookup.after_tie_count),
+        tie_detector_(lookup.is_descending, lookup.after_ties),
         max_row_count_(max_row_count),
         time_range_(lookup.time_range) {
     heap_.clear();
@@ -30,10 +28,7 @@ class TimelineCollector {
   bool IsTruncated() const { return is_truncated_; }
   // Whether the row of ShipmentLookup::after was offered with another order version, or a tie has
   // crossed it.
-  bool HasForeignCursor() const {
-    return has_foreign_cursor_ ||
-           HasTieCrossedCursor(order_.is_descending, after_tie_count_, skipped_tie_count_);
-  }
+  bool HasForeignCursor() const { return has_foreign_cursor_ || tie_detector_.HasCrossedTie(); }
 
   // Returns false if no row that follows this one in its part can be kept. A part does not sort
   // equal times by their order version.
@@ -43,7 +38,7 @@ class TimelineCollector {
                            key.tie_breaker == after_->tie_breaker &&
                            key.order_version != after_->order_version;
     if (after_ && !order_(*after_, key)) {
-      skipped_tie_count_ += key.time_us == after_->time_us;
+      if (key.time_us == after_->time_us) tie_detector_.AddSkippedTie(row, row.stamp.order_version);
       return true;
     }
     if (bound_ && !order_(key, *bound_)) return key.time_us == bound_->time_us;
@@ -67,6 +62,15 @@ class TimelineCollector {
   size_t GetByteCount() const { return byte_count_; }
 
   uint64_t GetLastOrderVersion() const { return heap_.front().key.order_version; }
+
+  // The highest order version of the kept rows with the last one's time.
+  int64_t FindMaxTieOrderVersion() const {
+    TimelinePosition highest = heap_.front().key;
+    for (const Entry& entry : heap_) {
+      if (entry.key.time_us == highest.time_us) highest = std::max(highest, entry.key);
+    }
+    return highest.order_version;
+  }
 
   void RemoveLastRow() {
     std::ranges::pop_heap(heap_, order_, &Entry::key);
@@ -124,8 +128,7 @@ class TimelineCollector {
 
   Order order_;
   std::optional<TimelinePosition> after_;
-  uint64_t after_tie_count_;
-  uint64_t skipped_tie_count_ = 0;
+  TieCrossingDetector tie_detector_;
   size_t max_row_count_;
   TimeRange time_range_;
   ScratchLease<Storage> storage_;
@@ -184,7 +187,10 @@ StatusOr<proto::TimelineResponse> ReadTimeline(ShipmentLookup& lookup, uint32_t 
 
   proto::TimelineResponse response;
   response.set_has_more(has_extra_row || collector.IsTruncated());
-  if (response.has_more()) response.set_last_order_version(collector.GetLastOrderVersion());
+  if (response.has_more()) {
+    response.set_last_order_version(collector.GetLastOrderVersion());
+    response.set_max_tie_order_version(collector.FindMaxTieOrderVersion());
+  }
   collector.AppendRows(*response.mutable_rows());
   return response;
 }

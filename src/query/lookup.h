@@ -8,6 +8,7 @@
 #include "part/part.h"
 #include "proto/node.pb.h"
 #include "query/read_context.h"
+#include "query/scan_order.h"
 #include "query/timeline_position.h"
 
 namespace waybill {
@@ -22,7 +23,7 @@ struct ShipmentLookup {
   bool is_descending = false;
   std::optional<TimelinePosition> after;  // Exclusive, in the direction of the lookup.
   std::vector<VisiblePart> parts;         // Execution reorders them.
-  uint64_t after_tie_count = 0;           // As in proto::TimelineRequest.
+  CursorTies after_ties;
 };
 
 // Returns the first rows of the lookup, at most limit of them.

@@ -29,7 +29,7 @@ RowPage::RowPage(const proto::ScanRequest& request)
     : order_{request.is_descending()},
       max_row_count_(request.max_row_count()),
       max_byte_count_(request.max_byte_count()),
-      after_tie_count_(request.after_tie_count()) {
+      tie_detector_(request.is_descending(), CursorTies::FromRequest(request)) {
   if (request.has_after()) after_key_ = FromProto(request.after());
   if (request.has_before()) end_key_ = FromProto(request.before());
 }
@@ -40,7 +40,7 @@ void RowPage::OfferRow(RowView row, uint64_t order_version) {
                          key.tie_breaker == after_key_->tie_breaker &&
                          key.order_version != after_key_->order_version;
   if (after_key_ && key <= *after_key_) {
-    skipped_tie_count_ += key.position == after_key_->position;
+    if (key.position == after_key_->position) tie_detector_.AddSkippedTie(row, order_version);
     return;
   }
   if (end_key_ && key >= *end_key_) return;
@@ -64,11 +64,18 @@ void RowPage::MoveRows(proto::ScanResponse& response) {
   }
 }
 
-uint64_t RowPage::CountLastTies() const {
+CursorTies RowPage::SummarizeLastTies() const {
   const ScanPosition position = rows_.rbegin()->first.position;
-  const uint64_t count = std::distance(rows_.lower_bound({position, INT64_MIN}), rows_.end());
-  if (!after_key_ || after_key_->position != position) return count;
-  return after_tie_count_ == 0 ? 0 : after_tie_count_ + count;
+  const auto first_tie = rows_.lower_bound({position, INT64_MIN});
+  CursorTies ties;
+  if (after_key_ && after_key_->position == position) {
+    ties = tie_detector_.GetReturnedTies();
+    if (ties.count == 0) return {};
+  } else if (order_.is_descending) {
+    ties.max_order_version = order_.OrientOrderVersion(first_tie->first.order_version);
+  }
+  for (auto tie = first_tie; tie != rows_.end(); ++tie) ties.AddRow(RowView(tie->second.data()));
+  return ties;
 }
 
 void RowPage::RemoveLastRow() {

@@ -51,14 +51,53 @@ struct ScanOrder {
   ScanKey ComputeKey(RowView row, uint64_t order_version) const;
 };
 
-// Whether a restore has moved a tie across a cursor, before which the earlier pages had
-// returned_count ties and this one skips skipped_count. A restore only lowers order versions. New
-// ties have the highest ones, so a descending page skips them.
-constexpr bool HasTieCrossedCursor(bool is_descending, uint64_t returned_count,
-                                   uint64_t skipped_count) {
-  if (returned_count == 0 || skipped_count == 0) return false;
-  return is_descending ? skipped_count < returned_count : skipped_count > returned_count;
-}
+// The ties of a cursor's row that the earlier pages had, including that row.
+struct CursorTies {
+  template <typename Request>
+  static CursorTies FromRequest(const Request& request) {
+    CursorTies ties{.count = request.after_tie_count()};
+    if (request.has_returned_ties()) {
+      ties.max_order_version = request.returned_ties().max_order_version();
+      ties.digest = request.returned_ties().digest();
+    }
+    return ties;
+  }
+
+  void AddRow(RowView row) {
+    ++count;
+    digest += row.ComputeTieBreaker().low;
+  }
+
+  uint64_t count = 0;  // 0 if it is unknown.
+  // As in proto::ReturnedTies. Only a descending cursor has them.
+  std::optional<int64_t> max_order_version;
+  uint64_t digest = 0;
+};
+
+// Detects that a restore has moved a tie across a cursor. A restore only lowers order versions, so
+// an ascending page then skips more ties than were returned. A descending page also skips new ties,
+// so it compares those up to max_order_version, by a digest because a restore also inserts rows.
+class TieCrossingDetector {
+ public:
+  TieCrossingDetector(bool is_descending, const CursorTies& returned)
+      : is_descending_(is_descending), returned_(returned) {}
+
+  void AddSkippedTie(RowView row, uint64_t order_version) {
+    if (int64_t(order_version) > returned_.max_order_version.value_or(INT64_MAX)) return;
+    skipped_.AddRow(row);
+  }
+  bool HasCrossedTie() const {
+    if (returned_.count == 0 || skipped_.count == 0) return false;
+    if (!is_descending_) return skipped_.count > returned_.count;
+    return returned_.max_order_version && skipped_.digest != returned_.digest;
+  }
+  const CursorTies& GetReturnedTies() const { return returned_; }
+
+ private:
+  bool is_descending_;
+  CursorTies returned_;
+  CursorTies skipped_;
+};
 
 // Keeps the first of the rows that are offered to it, without a gap, within a count and a size.
 class RowPage {
@@ -87,12 +126,9 @@ class RowPage {
   bool IsTruncated() const { return is_truncated_; }
   // Whether the row of ScanRequest::after was offered with another order version, or a tie has
   // crossed it.
-  bool HasForeignCursor() const {
-    return has_foreign_cursor_ ||
-           HasTieCrossedCursor(order_.is_descending, after_tie_count_, skipped_tie_count_);
-  }
-  // The next page's ScanRequest::after_tie_count. This page must have a row.
-  uint64_t CountLastTies() const;
+  bool HasForeignCursor() const { return has_foreign_cursor_ || tie_detector_.HasCrossedTie(); }
+  // For the next page's cursor. This page must have a row.
+  CursorTies SummarizeLastTies() const;
 
  private:
   void RemoveLastRow();
@@ -100,8 +136,7 @@ class RowPage {
   ScanOrder order_;
   size_t max_row_count_;
   size_t max_byte_count_;
-  uint64_t after_tie_count_;
-  uint64_t skipped_tie_count_ = 0;
+  TieCrossingDetector tie_detector_;
   std::optional<ScanKey> after_key_;
   std::optional<ScanKey> end_key_;
   std::map<ScanKey, std::string> rows_;

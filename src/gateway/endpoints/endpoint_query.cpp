@@ -32,7 +32,7 @@ StatusOr<proto::ScanRequest> MakeScanRequest(const EndpointCall& call, const Que
   if (const std::string* const cursor = parameters.FindValue("cursor")) {
     std::string_view position = *cursor;
     ASSIGN_OR_RETURN(const LogIndex version, ConsumeCursorToken(position, call.cluster_id));
-    request.set_after_tie_count(ConsumeTieCount(position));
+    ConsumeCursorTies(position, request);
     const std::string_view prefix = GetCursorPrefix(body.filter.matching());
     if (!position.starts_with(prefix)) {
       return MakeError(StatusCode::kInvalidArgument,
@@ -103,8 +103,9 @@ EndpointResult AnswerQuery(EndpointCall& call, const QueryBody& body, Duration t
     const bool should_count_ties =
         page->IsTruncated() && call.router.GetTopology()->HasFeature(kOrderStampFeature);
     auto render_page = [page, prefix = GetCursorPrefix(body.filter.matching()),
-                        suffix = FormatTieCount(should_count_ties ? page->CountLastTies() : 0) +
-                                 MakeCursorSuffix(call, page->GetManifestVersion())] {
+                        suffix =
+                            (should_count_ties ? FormatCursorTies(page->SummarizeLastTies()) : "") +
+                            MakeCursorSuffix(call, page->GetManifestVersion())] {
       return RenderPage(*page, prefix, suffix);
     };
     CO_ASSIGN_OR_RETURN(

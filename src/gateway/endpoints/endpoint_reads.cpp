@@ -32,7 +32,7 @@ Status LoadTimelineRequest(const EndpointCall& call, proto::TimelineRequest& req
   if (const std::string* const cursor = call.parameters.FindValue("cursor")) {
     std::string_view position = *cursor;
     ASSIGN_OR_RETURN(const LogIndex version, ConsumeCursorToken(position, call.cluster_id));
-    request.set_after_tie_count(ConsumeTieCount(position));
+    ConsumeCursorTies(position, request);
     ASSIGN_OR_RETURN(*request.mutable_after(),
                      ParseTimelineCursor(position, request.shipment_id(), is_descending));
     RequirePreviousVersion(version, *request.mutable_options());
@@ -40,12 +40,21 @@ Status LoadTimelineRequest(const EndpointCall& call, proto::TimelineRequest& req
   return OkStatus();
 }
 
-// The next page's after_tie_count. rows is the page of request, and is not empty.
-uint64_t CountLastTies(const proto::TimelineRequest& request, std::span<const RowView> rows) {
+// For the next page's cursor. rows are those of page, which answers request, and are not empty.
+CursorTies SummarizeLastTies(const proto::TimelineRequest& request,
+                             const proto::TimelineResponse& page, std::span<const RowView> rows) {
   const int64_t time_us = rows.back().GetTime();
-  const uint64_t count = std::ranges::count(rows, time_us, &RowView::GetTime);
-  if (!request.has_after() || request.after().time_us() != time_us) return count;
-  return request.after_tie_count() == 0 ? 0 : request.after_tie_count() + count;
+  CursorTies ties;
+  if (request.has_after() && request.after().time_us() == time_us) {
+    ties = CursorTies::FromRequest(request);
+    if (ties.count == 0) return {};
+  } else if (request.is_descending()) {
+    ties.max_order_version = page.max_tie_order_version();
+  }
+  for (const RowView row : rows) {
+    if (row.GetTime() == time_us) ties.AddRow(row);
+  }
+  return ties;
 }
 
 StatusOr<ServerResponse> RenderTimeline(const EndpointCall& call,
@@ -67,7 +76,7 @@ StatusOr<ServerResponse> RenderTimeline(const EndpointCall& call,
     body += fmt::format(
         R"(,"next_cursor":"{}{}{}")",
         FormatTimelineCursor(rows.back(), page.last_order_version(), request.is_descending()),
-        FormatTieCount(should_count_ties ? CountLastTies(request, rows) : 0),
+        should_count_ties ? FormatCursorTies(SummarizeLastTies(request, page, rows)) : "",
         MakeCursorSuffix(call, page.manifest_version()));
   }
   body += "}\n";

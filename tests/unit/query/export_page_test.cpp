@@ -131,7 +131,7 @@ TEST_F(TieCursorTest, TimelineRefusesACursorThatARowHasCrossed) {
                           .hash = HashShipmentId("a"),
                           .after = TimelinePosition::FromRow(ViewRow(rows_[1]), 2),
                           .parts = MakeScan(1, 2, third_version).parts,
-                          .after_tie_count = 2};
+                          .after_ties = {.count = 2}};
     ReadContext context = ReadContext::ForWorker();
     return ReadTimeline(lookup, 10, context);
   };
@@ -141,18 +141,33 @@ TEST_F(TieCursorTest, TimelineRefusesACursorThatARowHasCrossed) {
 
 TEST_F(TieCursorTest, DescendingTimelineAcceptsANewTieButNoLoweredOne) {
   const auto read_page = [&](int64_t third_version, uint64_t tie_count) {
+    CursorTies ties{.max_order_version = int64_t(tie_count) + 1};
+    for (size_t index = 1; index <= tie_count; ++index) ties.AddRow(ViewRow(rows_[index]));
     ShipmentLookup lookup{.shipment_id = "a",
                           .hash = HashShipmentId("a"),
                           .is_descending = true,
                           .after = TimelinePosition::FromRow(ViewRow(rows_[1]), 2),
                           .parts = MakeScan(1, 2, third_version).parts,
-                          .after_tie_count = tie_count};
+                          .after_ties = ties};
     ReadContext context = ReadContext::ForWorker();
     return ReadTimeline(lookup, 10, context);
   };
   EXPECT_EQ(read_page(3, 1).value().rows(), rows_[0]);
   EXPECT_EQ(read_page(3, 2).value().rows(), rows_[0]);
   EXPECT_TRUE(absl::IsInvalidArgument(read_page(0, 2).status()));
+}
+
+TEST_F(TieCursorTest, DescendingCursorDetectsALoweredTieBesideAnAddedOne) {
+  CursorTies returned{.max_order_version = 5};
+  returned.AddRow(ViewRow(rows_[0]));
+  returned.AddRow(ViewRow(rows_[1]));
+  // A restore inserts the first version, and a client the second.
+  for (const uint64_t added_version : {4, 6}) {
+    TieCrossingDetector detector(/*is_descending=*/true, returned);
+    detector.AddSkippedTie(ViewRow(rows_[0]), 3);
+    detector.AddSkippedTie(ViewRow(rows_[2]), added_version);
+    EXPECT_TRUE(detector.HasCrossedTie()) << added_version;
+  }
 }
 
 TEST_F(TieCursorTest, ScanCountsTiesAndRefusesACursorThatARowHasCrossed) {
@@ -164,7 +179,7 @@ TEST_F(TieCursorTest, ScanCountsTiesAndRefusesACursorThatARowHasCrossed) {
   RowPage page(request);
   page.OfferRow(ViewRow(rows_[0]), 1);
   page.OfferRow(ViewRow(rows_[1]), 2);
-  EXPECT_EQ(page.CountLastTies(), 2);
+  EXPECT_EQ(page.SummarizeLastTies().count, 2);
   EXPECT_FALSE(page.HasForeignCursor());
   page.OfferRow(ViewRow(rows_[2]), uint64_t(-1));
   EXPECT_TRUE(page.HasForeignCursor());
