@@ -49,7 +49,9 @@ value, through splits, shard merges and `recover`. Every copy keeps the stamp, a
 - **Cursors.** A lowered row can cross a cursor. A version in the manifest would refuse every cursor of the shard,
   and cannot cover a scan, whose token is the highest of several shards. So a cursor counts the ties before it.
   The first form refused any higher count. An independent model tester showed that a new tie raises the count of a
-  descending cursor, which is now refused only for a lower one.
+  descending cursor. Refusing only a lower count let a new tie cancel a lowered one. So a descending cursor also has
+  the highest stamp of its returned ties, which every new tie exceeds, and a digest of them, because a tie that a
+  restore inserts below that stamp would cancel too.
 - **Exports** sort each run of ties on the replica, and read a run of over 1 MiB as a timeline does. A client
   computes its cursor from a line, which has no stamp, so the replica finds the row by its tie breaker. A cursor of
   the old format is refused only where the two orders differ, so that other clients keep working.
@@ -64,7 +66,15 @@ The two versions are almost a function of each other, so a later part format can
 
 Two events from before cluster version 4 with a rollback between them, and no `recover`, have only their log
 indexes. Release 3's search put a backup's events before a write after the rollback, by the backup's manifest
-version. That case is a regression, and has an expected failure in `test_known_issues_tie_order.py`.
+version, and the stamps at first lost that case. Now a restore of the cluster's own backup with such stamps first
+looks up the replica's rows up to that version in the backup. The backup's ties of a row that it lacks, or has with a
+higher stamp, move down like another cluster's, shared ones included, so no free version is needed. The comparison
+reads the parts that differ from the backup's, and keeps an entry for each such row; neither cost is measured.
+
+That evidence is ambiguous. "A, snapshot, `accept-loss`, B, backup, rollback" also leaves a stored A that the backup
+lacks. The rule therefore applies only while the cluster's epoch is not above the backup's: a rollback with `recover`
+keeps A first. Without `recover` it puts B first, as release 3 did (`test_known_issues_tie_order.py`). A `recover`
+between the write after a rollback and the restore hides the reused index.
 
 An insert part of a node that returns after `recover` lowers nothing, because it may be a failed attempt. If a client
 has sent only some of its ties again meanwhile, those stay behind the others.

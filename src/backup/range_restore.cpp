@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "backup/backup_reader.h"
+#include "backup/reused_versions.h"
 #include "common/log.h"
 #include "manifest/restore_counts.h"
 #include "part/row_order.h"
@@ -54,8 +55,8 @@ class RangeRestore {
     const bool has_order_stamps = context_.node.topology->HasFeature(kOrderStampFeature);
     proto::RangeProgress& checkpoint = *context_.response.mutable_range();
     const auto reader = context_.worker.MakeShared<BackupReader>(
-        context_.directory, context_.name, std::move(backup.descriptor), hash_range_,
-        checkpoint.position());
+        context_.directory, context_.name, backup.descriptor, hash_range_, checkpoint.position());
+    std::optional<ReusedVersions> reused_versions;
     for (TimePoint checkpoint_time = clock_.GetTime() + kCheckpointInterval;;) {
       const RestoreBatchLimits limits{.byte_count = GetLimits().batch_byte_count,
                                       .should_end_with_part = clock_.GetTime() >= checkpoint_time};
@@ -63,11 +64,21 @@ class RangeRestore {
         return reader->ReadBatch(limits);
       }));
       ReportFileErrors(batch.file_errors);
+      if (origin_ == RowOrigin::kThisCluster && !reused_versions &&
+          !std::ranges::all_of(batch.rows.order_versions, IsClockOrder)) {
+        CO_ASSIGN_OR_RETURN(reused_versions,
+                            co_await FindReusedVersions(context_, backup.descriptor, hash_range_,
+                                                        [this] { return request_.should_stop(); }));
+      }
       if (has_order_stamps != context_.node.topology->HasFeature(kOrderStampFeature)) {
         co_return absl::UnavailableError(
             "the task has started before its node knew of the finalize");
       }
       CO_RETURN_IF_ERROR(order_.ImportRows(origin_, batch.rows));
+      if (reused_versions) {
+        CO_RETURN_IF_ERROR(
+            LowerTiesOfReusedVersions(*reused_versions, has_order_stamps, batch.rows));
+      }
       if (!batch.rows.bytes.empty()) CO_RETURN_IF_ERROR(co_await StartWrite(std::move(batch.rows)));
       if (!batch.position) continue;
       CO_RETURN_IF_ERROR(co_await WaitForWrites(0));

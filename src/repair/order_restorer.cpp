@@ -17,13 +17,6 @@ constexpr Duration kRewriteTimeout = 5min;
 constexpr Duration kRetryTimeout = 30s;
 constexpr Duration kRetryDelay = 100ms;
 
-Status MakeFinalizeError(std::string_view cause) {
-  return MakeError(StatusCode::kFailedPrecondition,
-                   "{}, so the order of equal times needs cluster version {}; run `waybill upgrade "
-                   "finalize`, and repeat the restore",
-                   cause, kOrderStampFeature.first_version);
-}
-
 // As release 3 does, which may continue the restore. The result is in epoch 0, which no cluster
 // uses, with 4 bits each for the age in restores and for the original epoch.
 std::optional<uint64_t> ImportIntoEpochZero(uint64_t version) {
@@ -38,6 +31,13 @@ std::optional<uint64_t> ImportIntoEpochZero(uint64_t version) {
 }
 
 }  // namespace
+
+Status MakeFinalizeError(std::string_view cause) {
+  return MakeError(StatusCode::kFailedPrecondition,
+                   "{}, so the order of equal times needs cluster version {}; run `waybill upgrade "
+                   "finalize`, and repeat the restore",
+                   cause, kOrderStampFeature.first_version);
+}
 
 StatusOr<uint64_t> ImportOrderVersion(uint64_t version, RowOrigin origin, bool has_order_stamps) {
   // Puts the first 64 epochs below 0, the order version of part format 1, and has room for 256

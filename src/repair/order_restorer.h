@@ -13,6 +13,9 @@ namespace waybill {
 // The cluster that assigned the order versions of reinserted rows.
 enum class RowOrigin : uint8_t { kThisCluster, kOtherCluster };
 
+// The refusal of a restore that needs kOrderStampFeature because of cause.
+Status MakeFinalizeError(std::string_view cause);
+
 // Keeps an order version from the clock. Another cluster's log indexes keep their order, and go
 // below this one's. Fails if that needs kOrderStampFeature, and has_order_stamps is false.
 StatusOr<uint64_t> ImportOrderVersion(uint64_t version, RowOrigin origin, bool has_order_stamps);

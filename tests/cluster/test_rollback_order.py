@@ -4,8 +4,9 @@ import shutil
 
 import pytest
 
+from harness.backups import get_failure
 from harness.disk_faults import copy_directory
-from harness.events import make_batch
+from harness.events import make_batch, make_event
 from harness.operations import run_operation
 from harness.retention import save_merged_events
 from harness.snapshots import (
@@ -17,13 +18,14 @@ from harness.tie_order import (
     BATCHES,
     SHIPMENT_IDS,
     accept_loss_of_all_parts,
+    advance_log,
     assert_order,
     restore_quarantine_of_lost_history,
     restore_two_lost_histories,
     roll_back_accepted_loss,
     write_around_rollback,
 )
-from harness.upgrades import replace_binary, start_previous_release
+from harness.upgrades import finalize_upgrade, replace_binary, start_previous_release
 from harness.waiting import wait_until
 
 
@@ -115,6 +117,39 @@ def test_previous_release_backup_keeps_the_tie_order_after_a_rollback_of_a_loss(
     assert_order(new_cluster)
 
 
+def test_restore_orders_events_before_a_write_after_a_rollback_in_version_3(new_cluster, tmp_path):
+    start_previous_release(new_cluster, "--shards", 1)
+    save_snapshot(new_cluster, tmp_path)
+    write_around_rollback(new_cluster, tmp_path)
+    replace_binary(new_cluster)
+    finalize_upgrade(new_cluster)
+    run_operation(new_cluster, "restore", tmp_path / "backups")
+    assert_order(new_cluster)
+
+
+@pytest.mark.parametrize("new_statuses", [[], ["new"]])
+def test_restore_beside_reused_versions_needs_the_finalize_and_keeps_shared_ties_first(
+    new_cluster, tmp_path, new_statuses
+):
+    cluster = new_cluster
+    ties = [make_event("ties", status=name) for name in ("shared", "lost", "resent", *new_statuses)]
+    shared, lost, resent, *new = ties
+    start_previous_release(cluster, "--shards", 1)
+    cluster.get_api().save_events([shared])
+    save_snapshot(cluster, tmp_path)
+    advance_log(cluster)
+    cluster.get_api().save_events([lost, resent])
+    run_operation(cluster, "backup", tmp_path / "backups")
+    restore_snapshot(cluster, tmp_path, should_recover=False)
+    cluster.get_api().save_events([resent, *new])
+    replace_binary(cluster)
+    assert "waybill upgrade finalize" in get_failure(cluster, "restore", tmp_path / "backups")
+    finalize_upgrade(cluster)
+    for _ in range(2):
+        run_operation(cluster, "restore", tmp_path / "backups")
+        assert cluster.get_api().get_timeline("ties", consistency="strong")["events"] == ties
+
+
 def test_salvage_of_a_returned_copy_orders_events_after_a_resent_one(cluster, tmp_path):
     save_merged_events(cluster, BATCHES[0] + BATCHES[1])
     cluster.run_command("verify")
@@ -128,3 +163,20 @@ def test_salvage_of_a_returned_copy_orders_events_after_a_resent_one(cluster, tm
     cluster.wait_until_healthy()
     cluster.run_command("accept-loss", "--shard", 1, "--yes")
     assert_order(cluster)
+
+
+def test_descending_cursor_repeats_no_event_beside_a_restore_and_a_new_tie(new_cluster, tmp_path):
+    cluster, api = new_cluster, new_cluster.get_api
+    cluster.bring_up("--shards", 1)
+    lost, kept, new = (make_event("ties", status=status) for status in ("lost", "kept", "new"))
+    save_snapshot(cluster, tmp_path)
+    api().save_events([lost])
+    run_operation(cluster, "backup", tmp_path / "backups")
+    restore_snapshot(cluster, tmp_path, should_recover=False)
+    api().save_events([make_event("ties", -1), kept, lost])
+    parameters = {"order": "desc", "limit": 2, "consistency": "strong"}
+    cursor = api().get_timeline("ties", **parameters)["next_cursor"]
+    api().save_events([new])
+    run_operation(cluster, "restore", tmp_path / "backups")
+    response = api().get_response("/v1/shipments/ties/events", cursor=cursor, **parameters)
+    assert response.status_code == 400 or lost not in response.parse_json()["events"]
