@@ -1,11 +1,9 @@
 # A spool file that survives a SIGKILL of `ingest`
 
-**This design is not built.** The system calls were measured in separate programs. The rest is from reading the code.
-
 ## Problem
 
-`waybill ingest` [saves](verified-input.md) the unconfirmed input of a pipe when it exits. Until then that input is
-in memory or in an unlinked file, so SIGKILL loses it: the pending batches, the reader's text, and all withheld bytes.
+`waybill ingest` [saves](verified-input.md) the unconfirmed input of a pipe when it exits. Until then that input was
+in memory or in an unlinked file, so SIGKILL lost it: the pending batches, the reader's text, and all withheld bytes.
 
 ## What `splice` guarantees
 
@@ -18,59 +16,52 @@ many bytes as the write has returned. Both steps are in one system call, under t
 | 10,000 bytes into a file with a size limit of 6,000 | 6,000 move, the next call gives `EFBIG`, and 4,000 stay in the pipe. |
 | From a Unix socket or a terminal to a file | `EINVAL`: one side must be a pipe. |
 
-The cost, for 446 MiB of NDJSON from `cat`, alternately, three runs each, at a load average of 168 on 32 cores:
-
-| consumer | wall time | CPU time |
-|---|---|---|
-| `read` alone | 0.24 to 0.29 s | 0.08 to 0.10 s |
-| `splice`, `pread`, and a punched hole after every 8 MiB | 0.47 to 0.61 s | 0.29 to 0.35 s |
-| `waybill ingest -` without a spool, into a mock server | 2.3 to 3.0 s | 1.6 to 2.1 s |
-
-So a spool would add about 0.2 s, or 10 to 15% of the command's CPU time. Against a slower cluster, more of the pages
-would reach the disk before their release; that was not measured.
-
 ## Design
 
-1. `StreamSource` creates `waybill-spool-*` before its first read, with mode 0600 and an `flock`, in `--unsent-dir`
-   or else the temporary directory, and prints the path if it is the latter. `ReadAhead` is `splice` and `pread`, and
-   `TakeBytes` is `pread`. `InputSpool` goes.
-2. The file's header has a checkpoint: a raw offset at which a decoder can start, the number of decompressed bytes to
-   skip from there, the character set, the state of the JSON splitter, the line number, the CSV header and the flags
-   of the command. It has two checksummed slots, which are written alternately.
-3. Each `InputBatch` has the checkpoint of its first record. When the oldest pending batch is confirmed and its
-   rejected events are saved, the command writes the next checkpoint, and only then punches a hole before it. A kill in
-   between costs a resend, which is harmless.
-4. Success unlinks the file. An error or a signal appends the result of `CloseStream`, syncs the file and names it.
-   `SaveBatch`, `SaveRemainder`, `TakeUnparsedText` and `TakeUnverifiedBytes` leave the exit path.
-5. `waybill ingest SPOOL` recognizes the header, refuses a locked file, and applies a pipe's rules to the end.
+`InputSpool` splices the pipe into a named file, and the reader gets its bytes only from there. The file always is
+a valid start of an input, so recovery needs no format and no decoder: `ingest` reads a file with that name as a pipe.
 
-## Obstacles
+To release confirmed bytes, `BatchReader` takes a checkpoint every 4 MiB. It is a raw offset at the end of a gzip member
+or zstd frame, and a prefix that can replace the bytes before it: the CSV header or `[`, and the decoded text from the current
+record on, encoded again in the input's character set and compression. Once the batches up to that record are confirmed, the
+prefix and the later bytes go to a new file, which is renamed over the old one. That happens only if it frees four times
+what it copies.
 
-- **No record has an offset in the raw input.** `RecordReader` gives lines, after decompression and the conversion of
-  UTF-16. Checkpoints need a mapping through `Decompressor`, `InputDecoder` and `RecordSplitter`, which the nodes
-  use too. A gzip member may end within a record or a character, hence the bytes to skip.
-- **The rest of a stream is no valid input.** It lacks the CSV header, the `[` or the byte order mark, and a hole reads
-  as NUL bytes, which `ingest` refuses. So the spool is a new file format, with a decoder and a fuzz target.
-- **A kill usually truncates the last row.** As a plain file, a CSV that ends in `Bo` instead of `Bonn` was sent with exit
-  code 0; through a pipe it was refused. The end of a spool also decides no decimal mark.
-- **Users edit today's files.** After an invalid event they correct `waybill-unsent-*`. A spool cannot be edited, so a
-  command must convert it to text, and most of `UnsentInputWriter` moves there instead of going.
-- **Some inputs cannot be spooled.** A socket or a terminal needs `read` and `write`, with a gap between them. Without a
-  writable directory, or with a full one, a pipe works today; it would have to fail, or keep the present mechanism.
-- **A hole frees blocks, but not offsets.** An endless feed reaches `RLIMIT_FSIZE` or the file system's largest size, and
-  not every file system has holes. Starting a new file every 64 MiB solves both, but makes the spool a directory.
+The files that the command saves at its exit remain. Users correct an invalid event in them, which a raw, perhaps compressed
+spool with confirmed events does not allow, and they are the last resort if no directory is writable.
 
 ## Options
 
 | option | why not |
 |---|---|
-| A raw spool without checkpoints, unlinked at the end | An endless feed fills the disk. |
-| Checkpoints only for uncompressed UTF-8 | Compressed feeds still lose input, and two mechanisms remain. |
+| Punch holes, and keep a checkpoint in a header | My first design, which I gave up as too large. It needs a raw offset for each record, through decompression and UTF-16, and a new file format. Encoding a prefix needs neither. |
+| Read the spool as a plain file | A CSV that ends in `Bo` instead of `Bonn` was sent with exit code 0. A kill usually truncates the last row. |
+| No checkpoints | An endless feed fills the disk. |
 | Write each batch to a file before sending it | It misses the withheld bytes and the partial record, and has the gap of `read` and `write`. |
 | `tee`, and consume only what is confirmed | The pipe's buffer then bounds all input in flight, and cannot hold a gzip member. |
 | A second process that saves the input | systemd kills the whole control group. |
 
-## Limits of any spool
+## Measurements
 
-The pipe's own buffer, 64 KiB by default, is lost with its last descriptor, although the producer's writes have
-succeeded. A crash of the host loses the pages that are not synced.
+3 million events of NDJSON (446 MiB) from `cat` into a mock server, alternately, on ext4, at a load average of 27 to 43 on 32 cores:
+
+| version | wall time | CPU time | largest spool |
+|---|---|---|---|
+| Without a spool file, 7 runs | 1.9 to 2.6 s | 1.6 to 2.3 s | |
+| A checkpoint every 4 MiB, 7 runs | 2.6 to 4.5 s | 2.5 to 2.9 s | 14 MiB |
+| Every 32 MiB, 3 runs | 2.4 to 3.3 s | 2.2 to 2.8 s | 34 MiB |
+
+The median pair takes 40% longer. A separate program with only `splice`, `pread` and hole punching had predicted 0.2 s, not 0.9 s.
+The longer interval recovers little of that, and the rest was not profiled. Files are not spooled.
+
+In 20 kills at random times of that feed, 18 of them after a release, the server and the spool together had every consumed event.
+
+## Limits
+
+- The pipe's own buffer is lost with its last descriptor, although the producer's writes have succeeded.
+- A socket or a terminal needs `read` and `write`, so a kill between them loses one read.
+- The file is not synced, so a crash of the host can lose it.
+- A checkpoint needs a record that ends in the last decoded chunk of a member. A feed whose members all end with an empty
+  member or with over 128 KiB of blank lines may never be released.
+- Released rows no longer show a decimal comma, and the end of a spool counts as the end of the input.
+- A kill during a release can leave a hidden `.waybill-spool-*`, which is a partial copy.

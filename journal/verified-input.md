@@ -68,4 +68,4 @@ A withheld pipe needs temporary space of its own size. A live CSV feed with weig
 
 - A CSV file that was truncated in its last cell and no longer changes equals a complete one.
 - A producer such as `tail -F` can join two versions of a file before the pipe, where nothing shows it.
-- SIGKILL loses what was consumed. A [spool file](pipe-spool.md) would keep all but the pipe's kernel buffer; it is not built.
+- SIGKILL loses the pipe's kernel buffer. A [spool file](pipe-spool.md) keeps what was consumed.

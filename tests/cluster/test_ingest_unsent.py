@@ -157,21 +157,25 @@ def test_unwritable_directories_lose_no_event(api, tmp_path):
     assert 'unsent input: {"city": "Bonn"}' in result.stderr
 
 
-@pytest.mark.parametrize("has_temporary_directory", [True, False])
-def test_member_above_the_memory_limit_is_stored_or_saved(api, tmp_path, has_temporary_directory):
+@pytest.mark.parametrize("writable_variable", ["WAYBILL_UNSENT_DIR", "TMPDIR", None])
+def test_member_above_the_memory_limit_is_stored_or_saved(api, tmp_path, writable_variable):
     events = make_timeline(2)
     text = encode_ndjson(events[:1]) + "\n" * (12 << 20) + encode_ndjson(events[1:])
     data = gzip.compress(text.encode(), compresslevel=0)
+    directories = {
+        name: str(tmp_path) if name == writable_variable else "/proc"
+        for name in ("WAYBILL_UNSENT_DIR", "TMPDIR")
+    }
     result = subprocess.run(
-        [BINARY_PATH, "ingest", "-", "--json", "--unsent-dir", tmp_path, "--endpoint", api.url],
+        [BINARY_PATH, "ingest", "-", "--json", "--endpoint", api.url],
         input=data,
         capture_output=True,
-        env=os.environ | {"TMPDIR": str(tmp_path if has_temporary_directory else "/proc")},
+        env=os.environ | directories,
         timeout=TIMEOUT_SECONDS,
     )
-    if has_temporary_directory:
+    if writable_variable:
         assert read_timeline(api, events) == events and not list(tmp_path.iterdir())
     else:
         assert result.returncode == 1 and b"set TMPDIR" in result.stderr
-        saved_data = get_unsent_paths(json.loads(result.stdout))["unverified"].read_bytes()
-        assert len(saved_data) > 8 << 20 and data.startswith(saved_data)
+        assert b"unverified input: " in result.stderr
+        assert events[0]["shipment_id"].encode() in result.stderr

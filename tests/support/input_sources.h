@@ -7,13 +7,15 @@
 #include <array>
 
 #include "cli/client/input_source.h"
+#include "cli/client/input_spool.h"
 #include "process/system.h"
 
 namespace waybill {
 
-inline std::unique_ptr<InputSource> OpenDescriptorSource(const FileDescriptor& file) {
+inline std::unique_ptr<InputSource> OpenDescriptorSource(
+    const FileDescriptor& file, const std::string& spool_directory = GetTemporaryDirectory()) {
   const std::string path = fmt::format("/proc/self/fd/{}", file.Get());
-  return OpenInputSource(InspectInputFile(path).value()).value();
+  return OpenInputSource(InspectInputFile(path).value(), spool_directory).value();
 }
 
 inline FileDescriptor CreateMemoryFile(std::string_view contents) {
@@ -24,11 +26,11 @@ inline FileDescriptor CreateMemoryFile(std::string_view contents) {
 
 // A pipe whose only reader is source.
 struct SourcePipe {
-  SourcePipe() {
+  explicit SourcePipe(const std::string& spool_directory = GetTemporaryDirectory()) {
     std::array<int, 2> ends{};
     WAYBILL_CHECK(pipe2(ends.data(), O_CLOEXEC) == 0);
     writer = FileDescriptor(ends[1]);
-    source = OpenDescriptorSource(FileDescriptor(ends[0]));
+    source = OpenDescriptorSource(FileDescriptor(ends[0]), spool_directory);
   }
 
   // Blocks while the pipe is full.

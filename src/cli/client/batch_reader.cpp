@@ -16,11 +16,13 @@ constexpr std::string_view kNdjsonPrefix = "  ";
 }  // namespace
 
 BatchReader::BatchReader(std::unique_ptr<InputSource> source, std::string name,
-                         const InputDialect& dialect, size_t max_event_count)
+                         const InputDialect& dialect, size_t max_event_count,
+                         size_t checkpoint_interval)
     : source_(std::move(source)),
       verifier_(*source_, dialect),
       name_(std::move(name)),
       max_event_count_(max_event_count),
+      checkpoint_interval_(checkpoint_interval),
       reader_(dialect.format, std::nullopt, kMaxFileZstdWindowSize, dialect.escapes) {
   if (source_->IsStream()) reader_.RetainRecordText();
 }
@@ -28,6 +30,7 @@ BatchReader::BatchReader(std::unique_ptr<InputSource> source, std::string name,
 StatusOr<InputBatch> BatchReader::ReadBatch() {
   InputBatch batch;
   if (error_.ok()) error_ = AddContext(FillBatch(batch), name_);
+  ++batch_index_;
   if (batch.positions.GetRecordCount() == 0) {
     RETURN_IF_ERROR(error_);
     return batch;
@@ -35,6 +38,24 @@ StatusOr<InputBatch> BatchReader::ReadBatch() {
   batch.body += batch.format == BatchFormat::kJson ? ']' : '\n';
   if (batch.event_error.ok()) last_body_size_ = batch.body.size();
   return batch;
+}
+
+void BatchReader::ReleaseBatches(uint64_t end_index) {
+  if (!checkpoint_ || checkpoint_->batch_index >= end_index) return;
+  source_->ReleaseBytes(checkpoint_->offset, checkpoint_->prefix);
+  checkpoint_.reset();
+}
+
+void BatchReader::UpdateCheckpoint(const Record& record) {
+  const uint64_t offset = verifier_.GetTakenByteCount() - undecoded_bytes_.size();
+  if (checkpoint_ || offset < last_checkpoint_offset_ + checkpoint_interval_ ||
+      !source_->IsStream()) {
+    return;
+  }
+  std::optional<std::string> prefix = reader_.EncodeRestartPrefix(record, offset);
+  if (!prefix) return;
+  checkpoint_ = Checkpoint{batch_index_, offset, *std::move(prefix)};
+  last_checkpoint_offset_ = offset;
 }
 
 uint64_t BatchReader::GetNextLine() const {
@@ -110,6 +131,7 @@ Status BatchReader::ReadRecord(Deadline deadline) {
     ASSIGN_OR_RETURN(const bool has_record, reader_.ReadRecord(record));
     if (has_record) {
       record_ = record;
+      UpdateCheckpoint(record);
     } else if (reader_.IsAtEnd() || steady_clock::now() >= deadline) {
       is_at_end_ = reader_.IsAtEnd();
       break;

@@ -16,14 +16,19 @@ namespace waybill {
 class BatchReader {
  public:
   static constexpr size_t kTargetBatchBytes = 2 * kMiB;
+  static constexpr size_t kCheckpointInterval = 4 * kMiB;
 
-  // name appears in errors.
+  // name appears in errors. checkpoint_interval is the least that ReleaseBatches releases at once.
   BatchReader(std::unique_ptr<InputSource> source, std::string name, const InputDialect& dialect,
-              size_t max_event_count);
+              size_t max_event_count, size_t checkpoint_interval = kCheckpointInterval);
 
   // Does not wait long for a slow pipe: it returns the events that have arrived, possibly none.
   // Every verified event before an error is returned before that error.
   StatusOr<InputBatch> ReadBatch();
+  // Of the next batch. Empty ones count.
+  uint64_t GetBatchIndex() const { return batch_index_; }
+  // The batches before end_index are stored or saved, so that a stream's spool need not keep them.
+  void ReleaseBatches(uint64_t end_index);
   bool IsAtEnd() const { return is_at_end_; }
   // No event that starts before this line remains to be returned.
   uint64_t GetNextLine() const;
@@ -46,7 +51,16 @@ class BatchReader {
  private:
   using Deadline = InputSource::Deadline;
 
+  // The arguments of InputSource::ReleaseBytes, once the batches up to batch_index are confirmed.
+  struct Checkpoint {
+    uint64_t batch_index = 0;
+    uint64_t offset = 0;
+    std::string prefix;
+  };
+
   Status FillBatch(InputBatch& batch);
+  // Sets checkpoint_ if one is due. reader_ has just returned record.
+  void UpdateCheckpoint(const Record& record);
   // Sets record_, unless the input ends or deadline passes first.
   Status ReadRecord(Deadline deadline);
   // Makes one step towards more undecoded_bytes_.
@@ -63,6 +77,10 @@ class BatchReader {
   InputVerifier verifier_;
   std::string name_;
   size_t max_event_count_;
+  size_t checkpoint_interval_;
+  uint64_t batch_index_ = 0;
+  uint64_t last_checkpoint_offset_ = 0;
+  std::optional<Checkpoint> checkpoint_;
   RecordReader reader_;
   std::string bytes_;
   std::string_view undecoded_bytes_;  // A suffix of bytes_.

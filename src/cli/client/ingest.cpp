@@ -93,6 +93,8 @@ BatchOptions MakeBatchOptions(const IngestOptions& options) {
 // A batch from its reading until the cluster has confirmed it.
 struct PendingBatch {
   size_t file_index = 0;
+  std::shared_ptr<const BatchReader> reader;  // Its spool must outlive the batch.
+  uint64_t batch_index = 0;
   TieKeys keys;
   std::deque<InputBatch> pieces;        // Those not confirmed. A proxy's 413 halves the first.
   std::optional<BatchOutcome> outcome;  // Of the first piece, while it is in flight.
@@ -147,10 +149,11 @@ class Ingester {
   Task<Status> SendInput(InputPosition& position) {
     const InputFile& file = files_[position.file_index];
     reader_.reset();
-    CO_ASSIGN_OR_RETURN(auto source, co_await RunOnWorker(runtime_.workers, Lane::kRead, [&file] {
-                          return OpenInputSource(file);
+    CO_ASSIGN_OR_RETURN(auto source,
+                        co_await RunOnWorker(runtime_.workers, Lane::kRead, [this, &file] {
+                          return OpenInputSource(file, options_.unsent_directory);
                         }));
-    reader_ = std::make_unique<BatchReader>(
+    reader_ = std::make_shared<BatchReader>(
         std::move(source), file.name,
         InputDialect{SelectFormat(options_, file.path), options_.decimal_mark, options_.escapes},
         options_.batch_size);
@@ -158,13 +161,20 @@ class Ingester {
     TimePoint notice_time = runtime_.clock.GetTime() + kFirstNoticeDelay;
     while (!reader_->IsAtEnd() && !report_.HasFailed()) {
       position.line_number = reader_->GetNextLine();
+      const uint64_t batch_index = reader_->GetBatchIndex();
+      const auto oldest =
+          std::ranges::find(pending_batches_, position.file_index, &PendingBatch::file_index);
+      const uint64_t confirmed_count =
+          oldest == pending_batches_.end() ? batch_index : oldest->batch_index;
       CO_ASSIGN_OR_RETURN(InputBatch batch,
-                          co_await RunOnWorker(runtime_.workers, Lane::kRead, [&reader = *reader_] {
-                            return reader.ReadBatch();
-                          }));
+                          co_await RunOnWorker(runtime_.workers, Lane::kRead,
+                                               [&reader = *reader_, confirmed_count] {
+                                                 reader.ReleaseBatches(confirmed_count);
+                                                 return reader.ReadBatch();
+                                               }));
       read_size_ = previous_size + reader_->GetReadByteCount();
       const bool is_empty = batch.body.empty();
-      if (!is_empty) co_await DispatchBatch(position.file_index, std::move(batch));
+      if (!is_empty) co_await DispatchBatch(position.file_index, batch_index, std::move(batch));
       if (stop_flag_) co_return absl::AbortedError("interrupted");
       const std::string notice =
           is_empty && file.IsStream() ? reader_->DescribeWithheldInput() : "";
@@ -179,10 +189,10 @@ class Ingester {
   }
 
   // Starts the request once it may. After a failure or a signal, the batch only stays pending.
-  Task<> DispatchBatch(size_t file_index, InputBatch input) {
+  Task<> DispatchBatch(size_t file_index, uint64_t batch_index, InputBatch input) {
     batch_options_.format = input.format;
     PendingBatch batch{
-        file_index,
+        file_index, reader_, batch_index,
         TieKeys(input.event_error.ok() ? std::string_view(input.body) : "", batch_options_)};
     const InputBatch& piece = batch.pieces.emplace_back(std::move(input));
     while (!ShouldStop() && !CanSendBatch(batch.keys)) co_await completion_.Wait();
@@ -296,7 +306,7 @@ class Ingester {
   BatchOptions batch_options_;
   uint64_t total_size_;  // 0 if it is unknown.
   uint64_t read_size_ = 0;
-  std::unique_ptr<BatchReader> reader_;  // Of the last input that was opened.
+  std::shared_ptr<BatchReader> reader_;  // Of the last input that was opened.
   UnsentInputWriter unsent_writer_;
   std::list<PendingBatch> pending_batches_;  // In the order of the input.
   size_t in_flight_count_ = 0;

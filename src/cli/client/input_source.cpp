@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <filesystem>
 #include <tuple>
 
 #include "cli/client/input_spool.h"
@@ -135,25 +136,24 @@ std::string CloseStream(FileDescriptor file) {
 // A pipe, a FIFO, a socket or a device.
 class StreamSource final : public InputSource {
  public:
-  explicit StreamSource(FileDescriptor file) : file_(std::move(file)) {}
+  StreamSource(FileDescriptor file, const std::string& spool_directory)
+      : file_(std::move(file)), spool_(spool_directory) {}
 
   bool IsStream() const override { return true; }
   bool IsAtEnd() const override { return file_.Get() < 0 && last_bytes_.empty(); }
 
   Status ReadAhead(Deadline deadline, std::string& output) override {
-    const size_t old_size = output.size();
-    if (file_.Get() < 0) {
-      output += std::exchange(last_bytes_, {});
-    } else {
-      RETURN_IF_ERROR(spool_.LimitMemory());
-      RETURN_IF_ERROR(ReadBefore(deadline, output));
-    }
-    spool_.AppendBytes(std::string_view(output).substr(old_size));
+    if (file_.Get() >= 0) return ReadBefore(deadline, output);
+    output += std::exchange(last_bytes_, {});
     return OkStatus();
   }
 
   Status TakeBytes(size_t size, std::string& output) override {
     return spool_.TakeBytes(size, output);
+  }
+
+  void ReleaseBytes(uint64_t offset, std::string_view prefix) override {
+    spool_.ReleaseBytes(offset, prefix);
   }
 
   // A pipe also ends when its producer dies. A last quote may be half of an escaped one, and a
@@ -165,7 +165,9 @@ class StreamSource final : public InputSource {
   }
 
   void Close() override {
-    if (file_.Get() >= 0) last_bytes_ = CloseStream(std::move(file_));
+    if (file_.Get() < 0) return;
+    last_bytes_ = CloseStream(std::move(file_));
+    spool_.AppendBytes(last_bytes_);
   }
 
  private:
@@ -177,7 +179,7 @@ class StreamSource final : public InputSource {
         TEMP_FAILURE_RETRY(poll(&request, 1, std::max(int(timeout.count()), 0)));
     if (ready_count <= 0)
       return ready_count == 0 ? OkStatus() : MakeSystemError("poll", "the pipe");
-    ASSIGN_OR_RETURN(const size_t size, AppendFromFile(file_, "the pipe", kReadSize, output));
+    ASSIGN_OR_RETURN(const size_t size, spool_.ReadStream(file_, kReadSize, output));
     if (size == 0) file_ = FileDescriptor();
     return OkStatus();
   }
@@ -199,6 +201,11 @@ StatusOr<FileDescriptor> TakeStandardInput() {
 
 }  // namespace
 
+bool InputFile::IsStream() const {
+  return !S_ISREG(status.st_mode) ||
+         std::filesystem::path(path).filename().string().starts_with(kSpoolNamePrefix);
+}
+
 StatusOr<InputFile> InspectInputFile(const std::string& path) {
   const bool is_standard_input = path == kStandardInputPath;
   InputFile file{.path = path, .name = is_standard_input ? "standard input" : path};
@@ -213,13 +220,15 @@ StatusOr<InputFile> InspectInputFile(const std::string& path) {
   return file;
 }
 
-StatusOr<std::unique_ptr<InputSource>> OpenInputSource(const InputFile& file) {
+StatusOr<std::unique_ptr<InputSource>> OpenInputSource(const InputFile& file,
+                                                       const std::string& spool_directory) {
   // Linux reports no end of a FIFO to poll until a producer has opened it.
   const int flags = S_ISFIFO(file.status.st_mode) ? O_RDONLY | O_NONBLOCK : O_RDONLY;
   ASSIGN_OR_RETURN(FileDescriptor descriptor, file.path == kStandardInputPath
                                                   ? TakeStandardInput()
                                                   : OpenFileDescriptor(file.path, flags));
-  if (file.IsStream()) return std::make_unique<StreamSource>(std::move(descriptor));
+  if (file.IsStream())
+    return std::make_unique<StreamSource>(std::move(descriptor), spool_directory);
   return std::make_unique<FileSource>(std::move(descriptor), file.status);
 }
 

@@ -6,6 +6,7 @@
 #include <chrono>
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "common/bytes.h"
 #include "common/status.h"
@@ -30,6 +31,9 @@ class InputSource {
   virtual bool IsAtEnd() const = 0;
   // Appends the oldest size bytes that ReadAhead has given and TakeBytes has not.
   virtual Status TakeBytes(size_t size, std::string& output) = 0;
+  // The events before offset are stored or saved. A stream's spool may replace these bytes, which
+  // are taken, by prefix.
+  virtual void ReleaseBytes(uint64_t /*offset*/, std::string_view /*prefix*/) {}
   // Fails unless the end of the input shows that a last row without a line end is complete.
   virtual Status CheckUnterminatedRow() const = 0;
   // Disconnects the producer of a stream. The input then ends with what that has written so far.
@@ -42,14 +46,17 @@ struct InputFile {
   std::string name;  // For messages.
   struct stat status{};
 
-  bool IsStream() const { return !S_ISREG(status.st_mode); }
+  // Also true for a spool file, whose last row may be truncated like that of a pipe.
+  bool IsStream() const;
 };
 
 // Fails if path cannot be read.
 StatusOr<InputFile> InspectInputFile(const std::string& path);
 
 // Does not wait for the producer of a FIFO. The source of a regular file fails with kAborted once
-// that differs from file.status.
-StatusOr<std::unique_ptr<InputSource>> OpenInputSource(const InputFile& file);
+// that differs from file.status. That of a stream has a file in spool_directory until it is
+// destroyed.
+StatusOr<std::unique_ptr<InputSource>> OpenInputSource(const InputFile& file,
+                                                       const std::string& spool_directory);
 
 }  // namespace waybill

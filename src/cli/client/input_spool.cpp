@@ -1,61 +1,143 @@
 #include "cli/client/input_spool.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <absl/time/clock.h>
 #include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <cstdlib>
+#include <filesystem>
+
+#include "process/output.h"
 
 namespace waybill {
+namespace {
+
+// A release copies the remaining bytes, so it must free this many times as much.
+constexpr uint64_t kMinReleaseRatio = 4;
+
+}  // namespace
 
 std::string GetTemporaryDirectory() {
   const char* const variable = std::getenv("TMPDIR");
   return variable != nullptr && *variable != '\0' ? variable : "/var/tmp";
 }
 
-Status InputSpool::LimitMemory() {
-  if (memory_.size() <= kMaxMemorySize) return OkStatus();
-  const Status status = WriteMemoryToFile();
-  if (status.ok()) return OkStatus();
-  return MakeError(status.code(),
-                   "{}; {} bytes of the pipe wait for their verification, so set TMPDIR to a "
-                   "directory with more space, or pass a file by its name",
-                   status, file_size_ - taken_offset_ + memory_.size());
+InputSpool::InputSpool(std::string directory)
+    : directories_{std::move(directory), GetTemporaryDirectory()} {}
+
+InputSpool::~InputSpool() {
+  if (!path_.empty()) unlink(path_.c_str());
 }
 
-Status InputSpool::WriteMemoryToFile() {
-  const std::string directory = GetTemporaryDirectory();
-  const std::string name = "a temporary file in " + directory;
-  if (file_.Get() < 0) {
-    std::string path = directory + "/waybill-spool-XXXXXX";
-    const int descriptor = mkostemp(path.data(), O_CLOEXEC);
-    if (descriptor < 0) return MakeSystemError("create", name);
-    file_ = FileDescriptor(descriptor);
-    unlink(path.c_str());
+StatusOr<size_t> InputSpool::ReadStream(const FileDescriptor& stream, size_t max_size,
+                                        std::string& output) {
+  if (memory_.size() > kMaxMemorySize) {
+    return MakeError(write_error_.code(),
+                     "{}; {} bytes of the pipe wait for their verification, so set TMPDIR or "
+                     "--unsent-dir to a directory with more space, or pass a file by its name",
+                     write_error_, end_offset_ - taken_offset_ + memory_.size());
   }
-  uint64_t offset = file_size_;
-  for (const absl::string_view chunk : memory_.Chunks()) {
-    RETURN_IF_ERROR(WriteFileRange(file_, name, offset, {chunk.data(), chunk.size()}));
-    offset += chunk.size();
+  auto offset = off64_t(file_size_);
+  const ssize_t spliced_size =
+      CanWriteFile() ? splice(stream.Get(), nullptr, file_.Get(), &offset, max_size, 0) : -1;
+  if (spliced_size >= 0) {
+    RETURN_IF_ERROR(AppendFileRange(file_, path_, file_size_, spliced_size, output));
+    file_size_ += spliced_size;
+    end_offset_ += spliced_size;
+    return spliced_size;
   }
-  file_size_ = offset;
-  memory_.Clear();
-  return OkStatus();
+  // A failed splice has consumed nothing. Either the stream is no pipe, or the file is full.
+  ASSIGN_OR_RETURN(const size_t size, AppendFromFile(stream, "the pipe", max_size, output));
+  AppendBytes(std::string_view(output).substr(output.size() - size));
+  return size;
+}
+
+void InputSpool::AppendBytes(std::string_view bytes) {
+  while (!bytes.empty() && CanWriteFile()) {
+    const Status status = WriteFileRange(file_, path_, file_size_, bytes);
+    if (status.ok()) {
+      file_size_ += bytes.size();
+      end_offset_ += bytes.size();
+      return;
+    }
+    MoveToNextDirectory(status);
+  }
+  memory_.Append({bytes.data(), bytes.size()});
 }
 
 Status InputSpool::TakeBytes(size_t size, std::string& output) {
-  const size_t size_in_file = std::min<uint64_t>(size, file_size_ - taken_offset_);
+  const size_t size_in_file = std::min<uint64_t>(size, end_offset_ - taken_offset_);
   const size_t size_in_memory = size - size_in_file;
   WAYBILL_CHECK(size_in_memory <= memory_.size());
-  RETURN_IF_ERROR(AppendFileRange(file_, "a temporary file", taken_offset_, size_in_file, output));
+  RETURN_IF_ERROR(
+      AppendFileRange(file_, path_, GetFileOffset(taken_offset_), size_in_file, output));
   taken_offset_ += size_in_file;
-  if (taken_offset_ == file_size_) {
-    file_ = FileDescriptor();
-    taken_offset_ = file_size_ = 0;
-  }
   const absl::Cord bytes = memory_.Subcord(0, size_in_memory);
   for (const absl::string_view chunk : bytes.Chunks()) output.append(chunk.data(), chunk.size());
   memory_.RemovePrefix(size_in_memory);
+  return OkStatus();
+}
+
+void InputSpool::ReleaseBytes(uint64_t stream_offset, std::string_view prefix) {
+  if (!write_error_.ok()) return;
+  WAYBILL_CHECK(stream_offset <= taken_offset_);
+  const uint64_t file_offset = GetFileOffset(stream_offset);
+  if (file_offset < kMinReleaseRatio * (file_size_ - file_offset)) return;
+  // A failure leaves the file as it was, for the next release.
+  RewriteFile(prefix, file_offset).IgnoreError();
+}
+
+bool InputSpool::CanWriteFile() {
+  if (path_.empty() && write_error_.ok()) {
+    if (const Status status = RewriteFile("", 0); !status.ok()) MoveToNextDirectory(status);
+  }
+  return write_error_.ok();
+}
+
+void InputSpool::MoveToNextDirectory(Status error) {
+  while (++directory_index_ < directories_.size()) {
+    error = RewriteFile("", 0);
+    if (error.ok()) return;
+  }
+  write_error_ = std::move(error);
+  PrintDiagnostic(fmt::format("warning: {}; SIGKILL would now lose the input that is not stored",
+                              EscapeText(GetMessage(write_error_))));
+}
+
+Status InputSpool::RewriteFile(std::string_view prefix, uint64_t file_offset) {
+  const std::string& directory = directories_[directory_index_];
+  const std::string description = "a spool file in " + directory;
+  std::string temporary_path =
+      fmt::format("{}/.{}{}-XXXXXX", directory, kSpoolNamePrefix,
+                  absl::FormatTime("%Y%m%dT%H%M%SZ", absl::Now(), absl::UTCTimeZone()));
+  FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  if (file.Get() < 0) return MakeSystemError("create", description);
+  absl::Cleanup cleanup = [&] { unlink(temporary_path.c_str()); };
+  RETURN_IF_ERROR(WriteFileRange(file, description, 0, prefix));
+  uint64_t size = prefix.size();
+  for (std::string bytes; file_offset < file_size_; bytes.clear()) {
+    RETURN_IF_ERROR(AppendFileRange(file_, path_, file_offset,
+                                    std::min<uint64_t>(kMiB, file_size_ - file_offset), bytes));
+    RETURN_IF_ERROR(WriteFileRange(file, description, size, bytes));
+    file_offset += bytes.size();
+    size += bytes.size();
+  }
+  if (name_.empty()) name_ = temporary_path.substr(temporary_path.rfind(kSpoolNamePrefix));
+  std::string path = fmt::format("{}/{}", directory, name_);
+  // Both directories may be the same one under different paths.
+  std::error_code error;
+  const bool is_moved = !path_.empty() && !std::filesystem::equivalent(path_, path, error);
+  if (rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return MakeSystemError("rename", description);
+  }
+  std::move(cleanup).Cancel();
+  if (is_moved && path != path_) unlink(path_.c_str());
+  path_ = std::move(path);
+  file_ = std::move(file);
+  file_size_ = size;
   return OkStatus();
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/cord.h>
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -11,27 +12,53 @@
 
 namespace waybill {
 
+inline constexpr std::string_view kSpoolNamePrefix = "waybill-spool-";
+
 // TMPDIR, or else /var/tmp, because /tmp often is in memory.
 std::string GetTemporaryDirectory();
 
-// A queue of bytes of any size. Its older part is in an unlinked temporary file.
+// Queues the consumed bytes of a stream in a named file, which outlives a killed process. The file
+// always is an input that `waybill ingest` can read. If its directory fails, it moves to the
+// temporary one, and if that fails, the later bytes stay in memory. See journal/pipe-spool.md.
 class InputSpool {
  public:
   static constexpr size_t kMaxMemorySize = 8 * kMiB;
 
-  void AppendBytes(std::string_view bytes) { memory_.Append({bytes.data(), bytes.size()}); }
-  // Moves the bytes in memory to the file if they exceed kMaxMemorySize. A failure loses none.
-  Status LimitMemory();
-  // Moves the oldest size bytes to output. The queue has that many.
+  explicit InputSpool(std::string directory);
+  InputSpool(const InputSpool&) = delete;
+  InputSpool& operator=(const InputSpool&) = delete;
+  // Removes the file, so its events must be stored or saved by then.
+  ~InputSpool();
+
+  // As AppendFromFile, and queues the bytes. Those of a pipe leave it only as they enter the file.
+  StatusOr<size_t> ReadStream(const FileDescriptor& stream, size_t max_size, std::string& output);
+  void AppendBytes(std::string_view bytes);
+  // Appends the oldest size bytes that are not yet taken to output. They stay in the file.
   Status TakeBytes(size_t size, std::string& output);
+  // As InputSource::ReleaseBytes.
+  void ReleaseBytes(uint64_t stream_offset, std::string_view prefix);
 
  private:
-  Status WriteMemoryToFile();
+  // Creates the file at the first call.
+  bool CanWriteFile();
+  void MoveToNextDirectory(Status error);
+  // Atomically replaces the file by one in the current directory, which has prefix and then the
+  // bytes from file_offset on.
+  Status RewriteFile(std::string_view prefix, uint64_t file_offset);
+  uint64_t GetFileOffset(uint64_t stream_offset) const {
+    return file_size_ - (end_offset_ - stream_offset);
+  }
 
-  FileDescriptor file_;  // While it has bytes that are not taken.
-  uint64_t taken_offset_ = 0;
+  std::array<std::string, 2> directories_;
+  size_t directory_index_ = 0;
+  Status write_error_;  // Once every directory has failed.
+  std::string name_;
+  std::string path_;
+  FileDescriptor file_;
   uint64_t file_size_ = 0;
-  absl::Cord memory_;  // Follows the bytes in file_.
+  uint64_t taken_offset_ = 0;  // In the stream, and at most end_offset_.
+  uint64_t end_offset_ = 0;    // In the stream, of the end of the file.
+  absl::Cord memory_;          // Follows the bytes in file_.
 };
 
 }  // namespace waybill

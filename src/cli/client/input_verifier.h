@@ -31,6 +31,7 @@ class InputVerifier {
   uint64_t GetVerifiedSize() const { return verified_offset_ - taken_offset_; }
   uint64_t GetUnverifiedSize() const { return read_offset_ - verified_offset_; }
   uint64_t GetReadByteCount() const { return read_offset_; }
+  uint64_t GetTakenByteCount() const { return taken_offset_; }
   // Absent before the first bytes.
   std::optional<ContentEncoding> GetEncoding() const { return encoding_; }
 

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <utility>
 
+#include "event/input/input_encoder.h"
 #include "event/utf8.h"
 
 namespace waybill {
@@ -93,6 +94,12 @@ std::string InputDecoder::StopConversion() {
   return std::exchange(pending_bytes_, {});
 }
 
+std::string InputDecoder::EncodeRestartPrefix(std::string_view text) const {
+  return CompressFrame(
+      converter_ ? EncodeCharset(text, byte_order_mark_) + pending_bytes_ : std::string(text),
+      encoding_.value_or(ContentEncoding::kIdentity));
+}
+
 size_t InputDecoder::GetMemorySize() const {
   return pending_bytes_.capacity() + (decompressor_ ? decompressor_->GetMemorySize() : 0);
 }
@@ -142,6 +149,7 @@ Status InputDecoder::SelectCharset() {
     return MakeError(StatusCode::kInternal, "iconv cannot convert from {}", charset_);
   }
   converter_.reset(converter);
+  byte_order_mark_ = signature.prefix;
   return OkStatus();
 }
 

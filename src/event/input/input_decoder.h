@@ -34,6 +34,13 @@ class InputDecoder {
   // After an error, returns the bytes that it has not converted. Later ones are only decompressed.
   std::string StopConversion();
 
+  // Whether another decoder can take over after the consumed_size bytes that this one has consumed.
+  bool CanRestart(uint64_t consumed_size) const {
+    return !decompressor_ || decompressor_->GetVerifiedInputSize() == consumed_size;
+  }
+  // Returns the bytes from which that decoder gives text, and then continues as this one does.
+  std::string EncodeRestartPrefix(std::string_view text) const;
+
   bool IsAtEnd() const { return is_at_end_; }
   uint64_t GetDecompressedSize() const { return decompressed_size_; }
   size_t GetMemorySize() const;
@@ -51,7 +58,8 @@ class InputDecoder {
   uint64_t decompressed_size_ = 0;
   bool is_at_end_ = false;
 
-  const char* charset_ = nullptr;  // Null until the first bytes have selected it.
+  const char* charset_ = nullptr;     // Null until the first bytes have selected it.
+  std::string_view byte_order_mark_;  // Of an input that needs converter_.
   std::unique_ptr<void, decltype(&iconv_close)> converter_{nullptr, iconv_close};
   std::string pending_bytes_;  // Decompressed, and not yet converted.
 };

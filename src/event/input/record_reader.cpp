@@ -145,6 +145,20 @@ std::string_view RecordReader::GetRetainedText() const {
   return {text_.data() - GetRetainedSize(), text_.size() + GetRetainedSize()};
 }
 
+std::optional<std::string> RecordReader::EncodeRestartPrefix(const Record& record,
+                                                             uint64_t consumed_size) const {
+  // The first character must select the same format again.
+  if (!decoder_.CanRestart(consumed_size) || (!csv_header_ && !record.text.starts_with('{'))) {
+    return std::nullopt;
+  }
+  std::string text = csv_header_ ? csv_header_->FormatLines() : "";
+  if (format_ == BatchFormat::kJson) text = record.position.array_index ? "[" : "[]";
+  std::string_view retained_text = GetRetainedText();
+  // TrimLine skips the byte order marks of concatenated files.
+  if (!csv_header_) retained_text.remove_prefix(retained_text.find('{'));
+  return decoder_.EncodeRestartPrefix(text.append(retained_text));
+}
+
 std::string RecordReader::TakeRetainedText() {
   std::string text(GetRetainedText());
   if (!decoder_error_.ok()) text += decoder_.StopConversion();

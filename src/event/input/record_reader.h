@@ -35,11 +35,15 @@ class RecordReader {
   bool IsAtEnd() const { return is_at_end_; }
 
   // For an input that cannot be read again. It keeps the text of an oversized record too, which
-  // takes up to kMaxBatchSize of memory, and enables the next two methods.
+  // takes up to kMaxBatchSize of memory, and enables the next three methods.
   void RetainRecordText() { should_retain_text_ = true; }
   // The decoded text from the start of the last record: the one that ReadRecord has returned,
   // refused or not yet completed.
   std::string_view GetRetainedText() const;
+  // Returns bytes that can replace the consumed_size bytes that DecodeInput has consumed, so that
+  // the input starts with record, which is the last one. Returns nothing if it cannot start there.
+  std::optional<std::string> EncodeRestartPrefix(const Record& record,
+                                                 uint64_t consumed_size) const;
   // Removes and returns that text, with any bytes that the decoder cannot convert. It ends the
   // splitting: only DecodeInput and further calls may follow.
   std::string TakeRetainedText();

@@ -9,7 +9,6 @@
 #include <sstream>
 #include <thread>
 
-#include "cli/client/input_spool.h"
 #include "event/input/batch_parser.h"
 #include "support/encoded_text.h"
 #include "support/input_sources.h"
@@ -143,23 +142,6 @@ TEST(InputSourceTest, ClosedPipeGivesEveryByteWhoseWriteSucceeded) {
     EXPECT_EQ(bytes.size(), written_size);
   }
   std::signal(SIGPIPE, previous_handler);
-}
-
-TEST(InputSpoolTest, ReturnsItsBytesInOrderAcrossMemoryAndFile) {
-  std::mt19937 random(1);
-  InputSpool spool;
-  std::string appended_bytes;
-  std::string taken_bytes;
-  for (int step = 0; step < 40; ++step) {
-    const std::string bytes(random() % (InputSpool::kMaxMemorySize / 2), char(step));
-    ASSERT_EQ(spool.LimitMemory(), OkStatus());
-    spool.AppendBytes(bytes);
-    appended_bytes += bytes;
-    if (step % 5 != 4) continue;
-    const size_t size = appended_bytes.size() - taken_bytes.size();
-    ASSERT_EQ(spool.TakeBytes(step % 2 == 1 ? size : size / 3, taken_bytes), OkStatus());
-  }
-  EXPECT_TRUE(taken_bytes == appended_bytes);
 }
 
 }  // namespace

@@ -1,0 +1,104 @@
+"""What `waybill ingest` has consumed from a pipe survives SIGKILL in its spool file."""
+
+import contextlib
+import gzip
+import json
+import os
+
+import pytest
+
+from harness.commands import run_waybill, start_waybill
+from harness.events import encode_ndjson, make_timeline
+from harness.input_formats import encode_events
+from harness.mock_server import format_response, serve_responses
+from harness.waiting import wait_until
+
+UNAVAILABLE_RESPONSE = format_response('{"error": {"message": "no quorum"}}', 503)
+
+
+def read_timeline(api, events):
+    return api.get_timeline(events[0]["shipment_id"], consistency="strong")["events"]
+
+
+def write_input(command, data):
+    command.process.stdin.write(data)
+    command.process.stdin.flush()
+
+
+def kill_during_retry(command):
+    wait_until(lambda: "retrying" in command.read_stderr(), "a retry")
+    command.process.kill()
+    command.process.wait()
+
+
+@contextlib.contextmanager
+def start_ingest_during_outage(tmp_path, *arguments):
+    with (
+        serve_responses(lambda _target, _body: UNAVAILABLE_RESPONSE) as url,
+        start_waybill(
+            tmp_path / "ingest",
+            *("ingest", "-", *arguments, "--endpoint", url),
+            environment={"WAYBILL_UNSENT_DIR": "/proc", "TMPDIR": tmp_path},
+        ) as command,
+    ):
+        yield command
+
+
+def test_spool_stores_the_whole_rows_and_not_the_truncated_one(api, tmp_path):
+    events = [event | {"city": "Bonn"} for event in make_timeline(3)]
+    with start_ingest_during_outage(tmp_path) as command:
+        write_input(command, encode_events(events, "csv").rstrip()[:-2].encode())
+        kill_during_retry(command)
+    [path] = tmp_path.glob("waybill-spool-*")
+    assert path.stat().st_mode & 0o077 == 0
+    for _ in range(2):
+        result = run_waybill("ingest", path, "--endpoint", api.url, expected_exit_code=1)
+        assert "may be truncated" in result.stderr
+        assert read_timeline(api, events) == events[:2]
+
+
+def test_spool_outlives_its_pipe_until_the_batches_are_confirmed(api, tmp_path):
+    events, fifo_path = make_timeline(3), tmp_path / "fifo"
+    os.mkfifo(fifo_path)
+    with start_ingest_during_outage(tmp_path, fifo_path) as command:
+        write_input(command, encode_ndjson(events).encode())
+        command.process.stdin.close()
+        kill_during_retry(command)
+    [path] = tmp_path.glob("waybill-spool-*")
+    run_waybill("ingest", path, "--endpoint", api.url)
+    assert read_timeline(api, events) == events
+
+
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_spool_drops_confirmed_rows_and_keeps_the_header(api, tmp_path, is_compressed):
+    def encode_text(text):
+        return gzip.compress(text.encode(), compresslevel=0) if is_compressed else text.encode()
+
+    events = [event | {"city": "Bonn"} for event in make_timeline(3)]
+    header, first_row, *last_rows = encode_events(events, "csv").splitlines(keepends=True)
+    confirmed_data = encode_text("\n" * (256 << 10) + first_row)
+
+    def handle_request(_target, body):
+        if last_rows[0].strip().encode() in body:
+            return UNAVAILABLE_RESPONSE
+        row_count = body.count(first_row.strip().encode())
+        return format_response(json.dumps({"inserted": row_count, "duplicates": 0, "token": "t"}))
+
+    with serve_responses(handle_request) as url:
+        arguments = "ingest", "-", "--unsent-dir", tmp_path, "--endpoint", url
+        with start_waybill(tmp_path / "ingest", *arguments) as command:
+            write_input(command, encode_text(header) + confirmed_data * 16)
+            [path] = tmp_path.glob("waybill-spool-*")
+            written_size = len(confirmed_data) * 16
+
+            def check_release():
+                nonlocal written_size
+                write_input(command, confirmed_data)
+                written_size += len(confirmed_data)
+                return path.stat().st_size < written_size / 2
+
+            wait_until(check_release, "the release of the confirmed rows")
+            write_input(command, encode_text("".join(last_rows)))
+            kill_during_retry(command)
+    run_waybill("ingest", path, "--endpoint", api.url)
+    assert read_timeline(api, events) == events
