@@ -1,4 +1,41 @@
-# Overlapping the stages of CI
+# The gate
+
+By release 3, `.ci/run` took 51 minutes, and once over 90. Four of eight submissions were refused. A review estimated
+64,000 CPU seconds, so no schedule alone could reach 25 minutes on 32 cores.
+
+## Less work
+
+| change | evidence |
+|---|---|
+| Each layer precompiles all of its own headers | The server took about 1,000 CPU seconds without its last layer, `cli`, against the review's 3,850 for all of it on another day. A traced file spent 45% of its time on project headers. |
+| clang-tidy 22, which skips system headers | Lint takes 136 s of wall time. The review measured a third of version 19's time. Four new checks are off. |
+| Only release 3 is built, with the same precompiled headers | 63 s |
+| The random runs, TSan and the expected failures move to `./waybill soak` | [The list](test-tiers.md) |
+
+These did not pay, on three files with one run each:
+
+- **One precompiled header of the standard library, Abseil, fmt and protobuf** saved 18 to 33%. Half of the rest was
+  the project's own headers.
+- **`-O1` or `-O0`** saved up to 25%. The front end dominates, and the tests would run slower.
+- **ccache across working trees** hit almost only in each tree's first build, because most changes touch a message
+  definition.
+
+Unity builds were not tried: names in anonymous namespaces would collide as files change groups.
+
+Compiling a layer's headers together found two types that were defined twice, `EtcdLeadership` and `PartCopy`. It also
+costs something: a change of any header rebuilds its whole layer. CMake's generated list of headers keeps an old
+modification time, which broke incremental builds after a new header, so the project writes that list itself.
+
+## The schedule
+
+The builds, lint and the C++ tests share the cores. The cluster tests follow alone, on 20 workers, longest first. Tests
+that share a module's cluster stay on one worker. 1,229 of them took 8 minutes, of which the last 90 s were one long
+test that had no saved duration yet.
+
+An earlier run beside several builds, at a load average of up to 280, took 14 minutes. Of its 28 failures, 27 came
+from a new cursor bug and from a checker that did not know the new order of exports, and one was a wait that the starved client exceeded.
+
+## Release 2: overlapping the stages
 
 `.ci/run` took 21 minutes on 32 cores, with every stage in sequence. The compilers, clang-tidy and
 ctest use every core, while the cluster tests get four cores each and mostly wait.
@@ -16,7 +53,7 @@ The gain of the overlap was not measured by itself. With stand-in steps, a failu
 of each of the eight steps failed the run, and SIGTERM left no process behind. The cost is that a lint
 error now shows at the end, and that the cluster tests share the cores with low-priority work.
 
-## The first whole run
+### The first whole run
 
 On 32 cores that other builds shared, with most objects of the release build in ccache:
 
