@@ -35,6 +35,18 @@ test that had no saved duration yet.
 An earlier run beside several builds, at a load average of up to 280, took 14 minutes. Of its 28 failures, 27 came
 from a new cursor bug and from a checker that did not know the new order of exports, and one was a wait that the starved client exceeded.
 
+## Two tests that failed by chance
+
+The first whole run took 16 minutes, and failed two cluster tests that had passed before.
+
+- **`test_seeding_never_finishes`** copied 1.6 to 2.4 MB more than the shard's size, where it allows 2.1, and failed
+  3 of 8 runs. Release 3 had 0.6 to 1.4 MB. A resumable download wrote only whole disk blocks, so its last verified
+  section was always incomplete on disk, and a restart fetched it again. It now writes that block too. The test is
+  unchanged.
+- **`test_member_that_is_ahead_of_the_resumed_ones_rejoins_as_a_learner`** failed 5 of about 350 runs. It waited for a
+  log message, and could find that of the launcher's previous run. It then started the forked member too early, which
+  shows a stall that is now a known issue. It waits for a new message.
+
 ## Release 2: overlapping the stages
 
 `.ci/run` took 21 minutes on 32 cores, with every stage in sequence. The compilers, clang-tidy and

@@ -75,6 +75,12 @@ Status StagedDownload::WriteVerifiedBytes() {
   if (bytes.empty()) return OkStatus();
   RETURN_IF_ERROR(file_->WriteAt(written_size_, bytes));
   AdvanceWrittenSize(bytes.size());
+  // Without its last, partial disk block, a restart could not verify the section that ends there.
+  if (is_resumable_ && written_size_ + kDiskBlockSize <= expected_.info.byte_count) {
+    std::string last_block = buffer_.substr(0, verifier_->GetVerifiedSize() - written_size_);
+    last_block.resize(kDiskBlockSize);
+    RETURN_IF_ERROR(file_->WriteAt(written_size_, last_block));
+  }
   return written_size_ - synced_size_ < kSyncIntervalBytes ? OkStatus() : SyncFile();
 }
 

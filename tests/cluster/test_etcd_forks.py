@@ -93,8 +93,9 @@ def test_member_that_is_ahead_of_the_resumed_ones_rejoins_as_a_learner(cluster, 
         lambda: members.has_key("etcd-1", f"waybill/v1/member/excluded/{old_id:016x}"), "the mark"
     )
     cluster.kill_processes("etcd-1")
+    log_offset = len(cluster.read_log("etcd-1"))  # The previous run has logged the same message.
     cluster.run_command("local", "start", "etcd-1", "--force-start")
-    members.wait_for_message("etcd-1", MARK_MESSAGE)
+    wait_until(lambda: MARK_MESSAGE in cluster.read_log("etcd-1")[log_offset:], "the resumption")
     cluster.start_processes("etcd-0", *cluster.list_processes("coordinator"))
     wait_for_rejoin(members, "etcd-0", old_id)
     assert members.has_key("etcd-0", "kept") and not members.has_key("etcd-0", "lost")

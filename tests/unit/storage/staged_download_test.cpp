@@ -133,7 +133,9 @@ TEST_F(StagedDownloadTest, WritesNoCorruptByteAndContinuesFromAnotherSource) {
   corrupt_bytes[kMiB] ^= 1;
   ASSERT_OK(OpenDownload());
   EXPECT_TRUE(absl::IsDataLoss(AppendChunks(corrupt_bytes)));
-  EXPECT_TRUE(bytes.starts_with(ReadFile(GetPartialPath())));
+  std::string written = ReadFile(GetPartialPath());
+  written.erase(written.find_last_not_of('\0') + 1);  // The padding of the last disk block.
+  EXPECT_TRUE(bytes.starts_with(written));
   download->DiscardUnverifiedBytes();
   EXPECT_GE(download->GetReceivedSize(), kMiB - kMaxSectionSize);
   ASSERT_OK(CompleteDownload());
