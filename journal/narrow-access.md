@@ -21,3 +21,11 @@ fixed 077 would break a backup directory that nodes share through a group, and a
 files open to a group such as `users`. So the group keeps its rights only if the inherited umask
 distinguishes it from other users. Existing data and backup trees are walked only while their root is
 open, because a backup directory can have millions of files.
+
+**The key lease** came later, because nodes that were cut off together kept a revoked key without a limit, and an
+isolated node showed it its status and metrics. A lease that only a coordinator renews would end all reads in an
+outage of the coordinators. One that most nodes renew too does not, and any majority includes a node that has a
+revocation which half of the nodes have. Only nodes with a replica vote, so that drained, stopped nodes do not
+count. It needs no new message: a poll without `known_version` gets the cluster id from release 3 too, which tells
+a voter from an emptied node. The cost is that a secured cluster without a coordinator and without most nodes shows
+no status and no metrics; the refusal has the number of nodes that answer.

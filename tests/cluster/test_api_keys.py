@@ -390,5 +390,5 @@ def test_isolated_node_stops_accepting_a_revoked_key(isolated_cluster):
         retry_request(lambda: admin_api.send_request("POST", f"/v1/keys/{key['id']}/revoke"))
         wait_until(lambda: b"may have been revoked" in send_read(paths[0]).body, "a refusal")
         assert {send_read(path).status_code for path in paths} == {503}
-        assert api.send_request("GET", "/metrics").status_code == 200
+        assert api.send_request("GET", "/metrics").status_code == 503
     wait_until(lambda: send_read(paths[0]).status_code == 401, "the revocation")

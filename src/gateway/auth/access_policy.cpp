@@ -113,8 +113,6 @@ std::optional<ServerResponse> AccessPolicy::CheckKey(const ServerRequest& reques
     return RefuseUnknownKey(GetBearerToken(request.authorization), keys);
   }
   if (IncludesRole(key->role(), required_role)) {
-    // The status and the metrics have no event, and must explain every outage.
-    if (required_role == proto::KEY_ROLE_METRICS) return std::nullopt;
     const Status status = check_revocations_();
     if (status.ok()) return std::nullopt;
     return MakeErrorResponse(503, fmt::format("API key {} may have been revoked; {}",

@@ -9,11 +9,12 @@ namespace waybill {
 namespace {
 
 constexpr Duration kPollInterval = 500ms;
-constexpr Duration kCallTimeout = 1s;
-// Bounds the load while the coordinators are down, when every node polls.
-constexpr int kMaxProcessesPerPoll = 16;
-// An isolated node accepts keys for this long after its last answer from a coordinator.
-constexpr Duration kIsolatedKeyTimeout = 10s;
+// Every node polls while the coordinators are down, so a large cluster spreads its voters over
+// several rounds. Those take less than half of the lease, so that one lost answer ends none.
+constexpr size_t kMinCallsPerPoll = 16;
+constexpr size_t kMaxPollsPerCycle = 8;
+constexpr Duration kCallTimeout = kMaxPollsPerCycle * kPollInterval;
+static_assert(2 * kMaxPollsPerCycle * kPollInterval < kKeyLeaseDuration);
 
 }  // namespace
 
@@ -47,8 +48,10 @@ bool RevocationRelay::IsRevoked(uint64_t key_id) const {
 }
 
 Status RevocationRelay::CheckRevocations(TimePoint current_time) const {
-  if (current_time < runtime_.clock.GetTime() - kIsolatedKeyTimeout) {
-    RETURN_IF_ERROR(router_.GetIsolationError());
+  if (const Status status = lease_.CheckIsValid(current_time, runtime_.clock.GetTime());
+      !status.ok()) {
+    return MakeError(StatusCode::kUnavailable, "{}{}", status,
+                     router_.GetTopology() ? "" : fmt::format("; {}", check_keys_are_current_()));
   }
   const Topology* const topology = router_.GetLastKnownTopology();
   if (topology == nullptr || !MayOmitRevocations(relayed_, topology->GetMessage().api_keys())) {
@@ -72,32 +75,35 @@ Task<StatusOr<proto::RevokedKeysResponse>> RevocationRelay::HandleRequest(
 }
 
 Task<> RevocationRelay::RunPolls() {
-  for (uint32_t next_index = 0;;) {
+  // Nodes that lose their coordinator together must not all call the same voters.
+  for (size_t next_index = runtime_.random();;) {
     co_await SleepFor(runtime_.clock, kPollInterval);
     const Topology* const topology = router_.GetLastKnownTopology();
-    if (topology == nullptr) continue;
-    const LogIndex version = topology->GetMessage().api_keys().version();
-    if (check_keys_are_current_().ok()) continue;
-    proto::RevokedKeysRequest request;
-    request.set_known_version(std::max(version, relayed_.version()));
-    const auto& processes = topology->GetMessage().processes();
-    for (int count = 0; count < std::min(processes.size(), kMaxProcessesPerPoll); ++count) {
-      const proto::Process& process = processes[int(next_index++ % processes.size())];
-      if (process.role() != proto::ROLE_NODE) continue;
-      tasks_.Spawn(PollNode(topology->GetClusterId(), process, request));
+    if (topology == nullptr || check_keys_are_current_().ok()) continue;
+    lease_.SetVoters(*topology);
+    const std::vector<NodeId> voter_ids = lease_.ListVoterIds();
+    const size_t call_count = std::min(
+        voter_ids.size(), std::max(kMinCallsPerPoll, voter_ids.size() / kMaxPollsPerCycle + 1));
+    for (size_t count = 0; count < call_count; ++count) {
+      const NodeId node_id = voter_ids[next_index++ % voter_ids.size()];
+      tasks_.Spawn(PollNode(topology->GetClusterId(), *topology->FindProcess(node_id)));
     }
   }
 }
 
-Task<> RevocationRelay::PollNode(ClusterId cluster_id, proto::Process node,
-                                 proto::RevokedKeysRequest request) {
-  auto response = co_await router_.CallNode(kRevokedKeysMethod, node, request, kCallTimeout);
+Task<> RevocationRelay::PollNode(ClusterId cluster_id, proto::Process node) {
+  const TimePoint send_time = runtime_.clock.GetTime();
+  // Without known_version, only a node that knows no key answers without its cluster_id.
+  auto response = co_await router_.CallNode(kRevokedKeysMethod, node, {}, kCallTimeout);
   // Before the registration, the RPC layer does not check the cluster.
-  if (response.ok() && response->cluster_id() == cluster_id &&
-      response->version() > relayed_.version()) {
+  if (!response.ok() || response->cluster_id() != cluster_id) co_return;
+  const LogIndex key_set_version =
+      router_.GetLastKnownTopology()->GetMessage().api_keys().version();
+  if (response->version() > std::max(key_set_version, relayed_.version())) {
     AdoptRevocations(*std::move(response));
     store_revocations_(relayed_);
   }
+  lease_.RecordAnswer(node.id(), send_time);
 }
 
 }  // namespace waybill

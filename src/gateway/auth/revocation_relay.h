@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 
+#include "gateway/auth/key_lease.h"
 #include "router/router.h"
 #include "rpc/rpc_server.h"
 
@@ -29,20 +30,21 @@ class RevocationRelay {
   bool IsRevoked(uint64_t key_id) const;
   // Whether another node has reported that the cluster has had a key.
   bool HasSeenKeys() const { return relayed_.version() > 0; }
-  // Fails if the other nodes cannot replace the coordinators as a source of revocations.
+  // Fails if the KeyLease has expired, or if the other nodes cannot list all missed revocations.
   // current_time is when the last request that a current coordinator answered was sent.
   Status CheckRevocations(TimePoint current_time) const;
 
  private:
   Task<StatusOr<proto::RevokedKeysResponse>> HandleRequest(proto::RevokedKeysRequest request) const;
   Task<> RunPolls();
-  Task<> PollNode(ClusterId cluster_id, proto::Process node, proto::RevokedKeysRequest request);
+  Task<> PollNode(ClusterId cluster_id, proto::Process node);
 
   Runtime& runtime_;
   Router& router_;
   std::function<Status()> check_keys_are_current_;
   std::function<void(const proto::RevokedKeysResponse&)> store_revocations_;
   proto::RevokedKeysResponse relayed_;  // The newest answer.
+  KeyLease lease_;
   TaskScope tasks_;
 };
 
