@@ -56,11 +56,20 @@ The longer interval recovers little of that, and the rest was not profiled. File
 
 In 20 kills at random times of that feed, 18 of them after a release, the server and the spool together had every consumed event.
 
+## Sockets, terminals and crashes
+
+A socket or terminal is read into a shared mapping of the file's end, which also consumes and stores in one system call.
+`MSG_PEEK` does not work on a terminal, and a second pipe for `splice` dies with the process.
+
+The file is synced 10 ms after a read at the latest, and before each batch is sent. A sync after every read would limit a pipe to
+64 KiB for each sync. One million events (138 MiB) into a mock server, alternately, on a busy machine: 0.87, 0.86 and 1.19 s without
+syncs, and 1.04, 1.12 and 2.15 s with them.
+
 ## Limits
 
 - The pipe's own buffer is lost with its last descriptor, although the producer's writes have succeeded.
-- A socket or a terminal needs `read` and `write`, so a kill between them loses one read.
-- The file is not synced, so a crash of the host can lose it.
+- A kill just before a read from a socket or terminal leaves NUL bytes at the end of the file, which `ingest` reports.
+- A crash of the host loses what no sync has covered. A write to a pipe succeeds before any reader runs, so that is never nothing.
 - A checkpoint needs a record that ends in the last decoded chunk of a member. A feed whose members all end with an empty
   member or with over 128 KiB of blank lines may never be released.
 - Released rows no longer show a decimal comma, and the end of a spool counts as the end of the input.

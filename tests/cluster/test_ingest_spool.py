@@ -1,16 +1,21 @@
-"""What `waybill ingest` has consumed from a pipe survives SIGKILL in its spool file."""
+"""The spool file of `waybill ingest` keeps a stream through SIGKILL and a power loss."""
 
 import contextlib
 import gzip
 import json
 import os
+import pty
+import select
+import socket
+import subprocess
 
 import pytest
 
-from harness.commands import run_waybill, start_waybill
+from harness.commands import BINARY_PATH, run_waybill, start_waybill
 from harness.events import encode_ndjson, make_timeline
 from harness.input_formats import encode_events
 from harness.mock_server import format_response, serve_responses
+from harness.power_loss import find_skip_reason, mount_disks
 from harness.waiting import wait_until
 
 UNAVAILABLE_RESPONSE = format_response('{"error": {"message": "no quorum"}}', 503)
@@ -102,3 +107,41 @@ def test_spool_drops_confirmed_rows_and_keeps_the_header(api, tmp_path, is_compr
             kill_during_retry(command)
     run_waybill("ingest", path, "--endpoint", api.url)
     assert read_timeline(api, events) == events
+
+
+@pytest.mark.skipif(find_skip_reason() is not None, reason=str(find_skip_reason()))
+def test_spool_survives_a_power_loss(api, tmp_path):
+    events, mount_point = make_timeline(3), tmp_path / "disk"
+    with mount_disks(tmp_path, [mount_point]) as disks:
+        with start_ingest_during_outage(tmp_path, "--unsent-dir", mount_point) as command:
+            write_input(command, encode_ndjson(events).encode())
+            wait_until(lambda: "retrying" in command.read_stderr(), "a retry")
+            disks.cut_power([command.process.pid])
+        disks.power_on()
+        [path] = mount_point.glob("waybill-spool-*")
+        run_waybill("ingest", path, "--endpoint", api.url)
+    assert read_timeline(api, events) == events
+
+
+@pytest.mark.parametrize("is_terminal", [False, True])
+def test_spool_has_the_last_read_from_a_socket_or_terminal(tmp_path, is_terminal):
+    data = encode_ndjson(make_timeline(1)).encode()
+    ends = pty.openpty() if is_terminal else [end.detach() for end in socket.socketpair()]
+    with open(ends[0], "wb", buffering=0) as writer, open(ends[1], "rb", buffering=0) as reader:
+        writer.write(data)
+        wait_until(lambda: select.select([reader], [], [], 0)[0], "the arrival of the line")
+        # strace suspends the command at the return from its first read of the stream.
+        command_line = [
+            *("strace", "-Df", "-o", tmp_path / "trace", "-e", "inject=read:delay_exit=3s"),
+            *("-P", os.readlink(f"/proc/self/fd/{reader.fileno()}"), BINARY_PATH, "ingest", "-"),
+            *("--unsent-dir", tmp_path),
+        ]
+        with serve_responses(lambda _target, _body: UNAVAILABLE_RESPONSE) as url:
+            process = subprocess.Popen([*command_line, "--endpoint", url], stdin=reader)
+            try:
+                wait_until(lambda: not select.select([reader], [], [], 0)[0], "the read")
+            finally:
+                process.kill()
+    [path] = tmp_path.glob("waybill-spool-*")
+    assert path.read_bytes() == data
+    process.wait()

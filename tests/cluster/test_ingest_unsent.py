@@ -157,6 +157,31 @@ def test_unwritable_directories_lose_no_event(api, tmp_path):
     assert 'unsent input: {"city": "Bonn"}' in result.stderr
 
 
+@pytest.mark.parametrize(
+    ("kind", "data"),
+    [
+        (
+            "unverified",
+            gzip.compress(b"\n\n\\x41 \\c" + bytes(range(256)) * 40, compresslevel=0)[:-1],
+        ),
+        ("unparsed", b"no header \n\n\\u0009\t\r\n\xff "),
+        ("unsent", 'shipment_id,event_time,note\nS1,yesterday,"ä\n\n\\t\t"\n'.encode()),
+    ],
+    ids=["unverified", "unparsed", "unsent"],
+)
+def test_standard_error_has_the_exact_bytes_without_a_writable_directory(api, kind, data):
+    result = subprocess.run(
+        [BINARY_PATH, "ingest", "-", "--unsent-dir=/proc", "--endpoint", api.url],
+        input=data,
+        capture_output=True,
+        env=os.environ | {"TMPDIR": "/proc"},
+        timeout=TIMEOUT_SECONDS,
+    )
+    script = f"""sed -n 's/^{kind} input: //p' | while IFS= read -r s; do printf %b "$s"; done"""
+    decoded = subprocess.check_output(["bash", "-c", script], input=result.stderr)
+    assert decoded.removeprefix(b"sep=,\n") == data
+
+
 @pytest.mark.parametrize("writable_variable", ["WAYBILL_UNSENT_DIR", "TMPDIR", None])
 def test_member_above_the_memory_limit_is_stored_or_saved(api, tmp_path, writable_variable):
     events = make_timeline(2)

@@ -30,6 +30,7 @@ BatchReader::BatchReader(std::unique_ptr<InputSource> source, std::string name,
 StatusOr<InputBatch> BatchReader::ReadBatch() {
   InputBatch batch;
   if (error_.ok()) error_ = AddContext(FillBatch(batch), name_);
+  source_->SyncBytes();  // The caller may now wait for the cluster without a limit.
   ++batch_index_;
   if (batch.positions.GetRecordCount() == 0) {
     RETURN_IF_ERROR(error_);
@@ -41,7 +42,7 @@ StatusOr<InputBatch> BatchReader::ReadBatch() {
 }
 
 void BatchReader::ReleaseBatches(uint64_t end_index) {
-  if (!checkpoint_ || checkpoint_->batch_index >= end_index) return;
+  if (!CanReleaseBatches(end_index)) return;
   source_->ReleaseBytes(checkpoint_->offset, checkpoint_->prefix);
   checkpoint_.reset();
 }

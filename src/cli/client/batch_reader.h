@@ -29,6 +29,9 @@ class BatchReader {
   uint64_t GetBatchIndex() const { return batch_index_; }
   // The batches before end_index are stored or saved, so that a stream's spool need not keep them.
   void ReleaseBatches(uint64_t end_index);
+  bool CanReleaseBatches(uint64_t end_index) const {
+    return checkpoint_ && checkpoint_->batch_index < end_index;
+  }
   bool IsAtEnd() const { return is_at_end_; }
   // No event that starts before this line remains to be returned.
   uint64_t GetNextLine() const;

@@ -141,7 +141,7 @@ class Ingester {
       const Status status = unsent_writer_.SaveRemainder(position.file_index, *reader_);
       if (!status.ok()) PrintError(AddContext(status, "the unsent input is incomplete"));
     }
-    report_.SetUnsentFiles(unsent_writer_.SyncFiles());
+    report_.SetUnsentFiles(unsent_writer_.CloseFiles());
   }
 
  private:
@@ -166,6 +166,7 @@ class Ingester {
           std::ranges::find(pending_batches_, position.file_index, &PendingBatch::file_index);
       const uint64_t confirmed_count =
           oldest == pending_batches_.end() ? batch_index : oldest->batch_index;
+      if (reader_->CanReleaseBatches(confirmed_count)) unsent_writer_.SyncFiles();
       CO_ASSIGN_OR_RETURN(InputBatch batch,
                           co_await RunOnWorker(runtime_.workers, Lane::kRead,
                                                [&reader = *reader_, confirmed_count] {

@@ -3,7 +3,6 @@
 #include <absl/time/clock.h>
 #include <fcntl.h>
 #include <poll.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -20,6 +19,8 @@ namespace waybill {
 namespace {
 
 constexpr std::string_view kStandardInputPath = "-";
+// A sync after every read would limit a pipe to its 64 KiB for each sync.
+constexpr std::chrono::milliseconds kMaxSyncDelay(10);
 
 // The kernel sets the change time with every write, and no program can set it back.
 auto GetFileVersion(const struct stat& status) {
@@ -87,11 +88,6 @@ class FileSource final : public InputSource {
   bool is_at_end_ = false;
 };
 
-int GetWaitingSize(const FileDescriptor& file) {
-  int size = 0;
-  return ioctl(file.Get(), FIONREAD, &size) == 0 ? size : 0;
-}
-
 std::string ReadWaitingBytes(const FileDescriptor& file) {
   std::string bytes;
   const int size = GetWaitingSize(file);
@@ -152,6 +148,11 @@ class StreamSource final : public InputSource {
     return spool_.TakeBytes(size, output);
   }
 
+  void SyncBytes() override {
+    spool_.SyncBytes();
+    sync_deadline_ = Deadline::max();
+  }
+
   void ReleaseBytes(uint64_t offset, std::string_view prefix) override {
     spool_.ReleaseBytes(offset, prefix);
   }
@@ -172,8 +173,9 @@ class StreamSource final : public InputSource {
 
  private:
   Status ReadBefore(Deadline deadline, std::string& output) {
-    const auto timeout =
-        std::chrono::ceil<std::chrono::milliseconds>(deadline - std::chrono::steady_clock::now());
+    if (std::chrono::steady_clock::now() >= sync_deadline_) SyncBytes();
+    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(
+        std::min(deadline, sync_deadline_) - std::chrono::steady_clock::now());
     pollfd request{.fd = file_.Get(), .events = POLLIN};
     const int ready_count =
         TEMP_FAILURE_RETRY(poll(&request, 1, std::max(int(timeout.count()), 0)));
@@ -181,12 +183,14 @@ class StreamSource final : public InputSource {
       return ready_count == 0 ? OkStatus() : MakeSystemError("poll", "the pipe");
     ASSIGN_OR_RETURN(const size_t size, spool_.ReadStream(file_, kReadSize, output));
     if (size == 0) file_ = FileDescriptor();
+    sync_deadline_ = std::min(sync_deadline_, std::chrono::steady_clock::now() + kMaxSyncDelay);
     return OkStatus();
   }
 
   FileDescriptor file_;     // Until the end of the input, or Close.
   std::string last_bytes_;  // Those that were waiting at Close.
   InputSpool spool_;
+  Deadline sync_deadline_ = Deadline::max();
 };
 
 // Leaves /dev/null as descriptor 0, so that closing the result disconnects the producer.

@@ -31,6 +31,8 @@ class InputSource {
   virtual bool IsAtEnd() const = 0;
   // Appends the oldest size bytes that ReadAhead has given and TakeBytes has not.
   virtual Status TakeBytes(size_t size, std::string& output) = 0;
+  // Makes the bytes that ReadAhead has consumed from a stream survive a crash of the host.
+  virtual void SyncBytes() {}
   // The events before offset are stored or saved. A stream's spool may replace these bytes, which
   // are taken, by prefix.
   virtual void ReleaseBytes(uint64_t /*offset*/, std::string_view /*prefix*/) {}

@@ -3,9 +3,12 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/time/clock.h>
 #include <fcntl.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
@@ -25,6 +28,17 @@ std::string GetTemporaryDirectory() {
   return variable != nullptr && *variable != '\0' ? variable : "/var/tmp";
 }
 
+Status SyncParentDirectory(const std::string& path) {
+  const std::string directory = std::filesystem::path(path).parent_path() / ".";
+  ASSIGN_OR_RETURN(const FileDescriptor parent, OpenFileDescriptor(directory, O_RDONLY));
+  return fsync(parent.Get()) == 0 ? OkStatus() : MakeSystemError("sync", directory);
+}
+
+int GetWaitingSize(const FileDescriptor& stream) {
+  int size = 0;
+  return ioctl(stream.Get(), FIONREAD, &size) == 0 ? size : 0;
+}
+
 InputSpool::InputSpool(std::string directory)
     : directories_{std::move(directory), GetTemporaryDirectory()} {}
 
@@ -40,19 +54,48 @@ StatusOr<size_t> InputSpool::ReadStream(const FileDescriptor& stream, size_t max
                      "--unsent-dir to a directory with more space, or pass a file by its name",
                      write_error_, end_offset_ - taken_offset_ + memory_.size());
   }
-  auto offset = off64_t(file_size_);
-  const ssize_t spliced_size =
-      CanWriteFile() ? splice(stream.Get(), nullptr, file_.Get(), &offset, max_size, 0) : -1;
-  if (spliced_size >= 0) {
-    RETURN_IF_ERROR(AppendFileRange(file_, path_, file_size_, spliced_size, output));
-    file_size_ += spliced_size;
-    end_offset_ += spliced_size;
-    return spliced_size;
+  if (const ssize_t size = CanWriteFile() ? MoveStreamBytes(stream, max_size) : -1; size >= 0) {
+    RETURN_IF_ERROR(AppendFileRange(file_, path_, file_size_, size, output));
+    file_size_ += size;
+    end_offset_ += size;
+    return size;
   }
-  // A failed splice has consumed nothing. Either the stream is no pipe, or the file is full.
+  // The file is full, or the stream has an error that this read reports.
   ASSIGN_OR_RETURN(const size_t size, AppendFromFile(stream, "the pipe", max_size, output));
   AppendBytes(std::string_view(output).substr(output.size() - size));
   return size;
+}
+
+ssize_t InputSpool::MoveStreamBytes(const FileDescriptor& stream, size_t max_size) {
+  auto offset = off64_t(file_size_);
+  ssize_t size = splice(stream.Get(), nullptr, file_.Get(), &offset, max_size, 0);
+  if (size >= 0 || errno != EINVAL) return size;
+  // A socket or a terminal cannot be spliced, but can be read into the file's pages.
+  if (const int waiting_size = GetWaitingSize(stream); waiting_size > 0) {
+    max_size = std::min<size_t>(max_size, waiting_size);
+  }
+  const size_t page_offset = file_size_ % getpagesize();
+  void* const pages = WriteFileRange(file_, path_, file_size_, std::string(max_size, '\0')).ok()
+                          ? mmap(nullptr, page_offset + max_size, PROT_WRITE, MAP_SHARED,
+                                 file_.Get(), off_t(file_size_ - page_offset))
+                          : MAP_FAILED;
+  if (pages != MAP_FAILED) {
+    // A fatal signal interrupts a page fault, after a terminal has dequeued the bytes.
+    madvise(pages, page_offset + max_size, MADV_POPULATE_WRITE);
+    size = read(stream.Get(), static_cast<char*>(pages) + page_offset, max_size);
+    munmap(pages, page_offset + max_size);
+  }
+  if (size != ssize_t(max_size) &&
+      ftruncate(file_.Get(), off_t(file_size_ + std::max<ssize_t>(size, 0))) != 0) {
+    PrintDiagnostic("warning: " + EscapeText(GetMessage(MakeSystemError("truncate", path_))));
+  }
+  return size;
+}
+
+void InputSpool::SyncBytes() {
+  if (synced_size_ == file_size_ || !write_error_.ok()) return;
+  synced_size_ = file_size_;
+  if (fdatasync(file_.Get()) != 0) MoveToNextDirectory(MakeSystemError("sync", path_));
 }
 
 void InputSpool::AppendBytes(std::string_view bytes) {
@@ -125,6 +168,7 @@ Status InputSpool::RewriteFile(std::string_view prefix, uint64_t file_offset) {
     file_offset += bytes.size();
     size += bytes.size();
   }
+  if (fdatasync(file.Get()) != 0) return MakeSystemError("sync", description);
   if (name_.empty()) name_ = temporary_path.substr(temporary_path.rfind(kSpoolNamePrefix));
   std::string path = fmt::format("{}/{}", directory, name_);
   // Both directories may be the same one under different paths.
@@ -134,10 +178,15 @@ Status InputSpool::RewriteFile(std::string_view prefix, uint64_t file_offset) {
     return MakeSystemError("rename", description);
   }
   std::move(cleanup).Cancel();
+  // The rename cannot be undone, so the new file is used even if its name is not durable.
+  if (const Status status = SyncParentDirectory(path); !status.ok()) {
+    PrintDiagnostic("warning: " + EscapeText(GetMessage(status)));
+  }
   if (is_moved && path != path_) unlink(path_.c_str());
   path_ = std::move(path);
   file_ = std::move(file);
   file_size_ = size;
+  synced_size_ = size;
   return OkStatus();
 }
 

@@ -1,6 +1,6 @@
 #include "cli/client/unsent_input.h"
 
-#include <absl/strings/str_split.h>
+#include <absl/strings/ascii.h>
 #include <absl/time/clock.h>
 #include <fcntl.h>
 #include <unistd.h>
@@ -34,21 +34,29 @@ constexpr std::string_view kUnparsedCsvWarning =
     "The first row is invalid or the last is truncated. Repair them and remove this line.\n";
 
 Status SyncFileAndDirectory(const FileDescriptor& file, const std::string& path) {
-  if (fsync(file.Get()) != 0) return MakeSystemError("sync", path);
-  const std::string directory = std::filesystem::path(path).parent_path();
-  ASSIGN_OR_RETURN(const FileDescriptor parent, OpenFileDescriptor(directory, O_RDONLY));
-  return fsync(parent.Get()) == 0 ? OkStatus() : MakeSystemError("sync", directory);
+  return fsync(file.Get()) == 0 ? SyncParentDirectory(path) : MakeSystemError("sync", path);
 }
 
 void PrintWarning(const Status& error) {
   if (!error.ok()) PrintDiagnostic("warning: " + EscapeText(GetMessage(error)));
 }
 
-void PrintLines(UnsentKind kind, std::string_view text) {
-  for (const absl::string_view line :
-       absl::StrSplit(absl::string_view(text.data(), text.size()), '\n', absl::SkipEmpty())) {
-    PrintDiagnostic(
-        fmt::format("{} input: {}", GetKindName(kind), EscapeText({line.data(), line.size()})));
+// bash's `printf %b` decodes the lines. A log may cut a long line, and trim a last space.
+void PrintLines(UnsentKind kind, std::string_view bytes) {
+  constexpr size_t kMaxLineSize = 4 * kKiB;
+  std::string line;
+  for (const char& byte : bytes) {
+    const bool ends_line = byte == '\n' || line.size() >= kMaxLineSize || &byte == &bytes.back();
+    if (byte == '\n') {
+      line += "\\n";
+    } else if (byte == ' ' ? !ends_line : absl::ascii_isgraph(byte) && byte != '\\') {
+      line += byte;
+    } else {
+      line += fmt::format("\\x{:02x}", uint8_t(byte));
+    }
+    if (ends_line) {
+      PrintDiagnostic(fmt::format("{} input: {}", GetKindName(kind), std::exchange(line, {})));
+    }
   }
 }
 
@@ -92,7 +100,13 @@ Status UnsentInputWriter::SaveRemainder(size_t file_index, BatchReader& reader) 
   }
 }
 
-std::vector<UnsentFile> UnsentInputWriter::SyncFiles() {
+void UnsentInputWriter::SyncFiles() {
+  for (const auto& [key, output] : outputs_) {
+    if (output.file.Get() >= 0) PrintWarning(SyncFileAndDirectory(output.file, output.path));
+  }
+}
+
+std::vector<UnsentFile> UnsentInputWriter::CloseFiles() {
   for (auto& [key, output] : outputs_) CloseFile(output, key.second);
   return closed_files_;
 }

@@ -43,8 +43,9 @@ class UnsentInputWriter {
   // Saves all that reader has not returned. Its source is closed.
   Status SaveRemainder(size_t file_index, BatchReader& reader);
 
+  void SyncFiles();
   // Makes the files durable, and returns them.
-  std::vector<UnsentFile> SyncFiles();
+  std::vector<UnsentFile> CloseFiles();
 
  private:
   using Key = std::pair<size_t, UnsentKind>;  // With the index of the input.

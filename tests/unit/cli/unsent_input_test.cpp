@@ -31,7 +31,7 @@ class UnsentInputTest : public testing::Test {
     reader.CloseSource();
     EXPECT_EQ(writer.SaveRemainder(0, reader), OkStatus());
     std::map<UnsentKind, std::string> contents;
-    for (const UnsentFile& file : writer.SyncFiles()) {
+    for (const UnsentFile& file : writer.CloseFiles()) {
       contents[file.kind] = (std::ostringstream() << std::ifstream(file.path).rdbuf()).str();
       std::filesystem::remove(file.path);
     }
