@@ -1,3 +1,3 @@
-waybill_add_layer(common absl::status absl::statusor absl::btree absl::flat_hash_map absl::flat_hash_set fmt::fmt Boost::headers PkgConfig::xxhash)
+waybill_add_layer(common absl::status absl::statusor absl::cord absl::btree absl::flat_hash_map absl::flat_hash_set fmt::fmt Boost::headers PkgConfig::xxhash)
 target_compile_definitions(waybill_common PRIVATE WAYBILL_BINARY_VERSION="${PROJECT_VERSION}"
                                                   WAYBILL_MAJOR_VERSION=${PROJECT_VERSION_MAJOR})

@@ -21,6 +21,7 @@
 #include <absl/status/statusor.h>
 #include <fmt/format.h>
 
+#include <cstdint>
 #include <string_view>
 #include <utility>
 
@@ -31,17 +32,67 @@ using absl::Status;
 using absl::StatusCode;
 using absl::StatusOr;
 
+// The cause of an error, where a caller acts on it. No decision reads an error's message. The
+// values are sent in RPC frames, and a reason that a binary does not know equals none of its own.
+enum class ErrorReason : uint8_t {
+  kNone = 0,
+  kMisrouted = 1,       // See MakeMisroutedError.
+  kSaturated = 2,       // See MakeSaturatedError.
+  kOverloaded = 3,      // Requests wait too long for a resource.
+  kMergeBacklog = 4,    // Too many insert parts wait for a merge.
+  kDiskFull = 5,        // Too few replicas have space.
+  kOutdatedCutoff = 6,  // The retention cutoff has passed a row since the gateway checked it.
+  kLogFrozen = 7,       // The coordinator's log has forked or regressed.
+  kDiskStalled = 8,     // Every query thread waits for the disk.
+  kSlowReads = 9,       // Another replica would read faster.
+  kConnectionRefused = 10,
+  kConnectTimeout = 11,  // Of TCP or of a TLS handshake.
+  kUntrustedCertificate = 12,
+  kDamagedTlsRecord = 13,  // A new connection may not have this failure.
+  kNoEtcdLeader = 14,
+};
+
+// Whether a failed request has had an effect.
+enum class WriteOutcome : uint8_t { kUnknown, kNotApplied };
+
+ErrorReason GetReason(const Status& status);
+WriteOutcome GetWriteOutcome(const Status& status);
+// Both return an OK status unchanged.
+Status WithReason(Status status, ErrorReason reason);
+Status WithOutcome(Status status, WriteOutcome outcome);
+
+// Says that the outcome is that of a call which this process has made. A handler that returns such
+// an error may have had other effects, so its own caller gets kUnknown. WithOutcome removes the
+// mark.
+Status MarkAsCallResult(Status status);
+bool IsCallResult(const Status& status);
+
 template <typename... Arguments>
 Status MakeError(StatusCode code, fmt::format_string<Arguments...> format,
                  Arguments&&... arguments) {
   return {code, fmt::format(format, std::forward<Arguments>(arguments)...)};
 }
 
+template <typename... Arguments>
+Status MakeError(StatusCode code, ErrorReason reason, fmt::format_string<Arguments...> format,
+                 Arguments&&... arguments) {
+  return WithReason(MakeError(code, format, std::forward<Arguments>(arguments)...), reason);
+}
+
+// A kResourceExhausted for a request that has had no effect.
+template <typename... Arguments>
+Status MakeRefusal(ErrorReason reason, fmt::format_string<Arguments...> format,
+                   Arguments&&... arguments) {
+  return WithOutcome(MakeError(StatusCode::kResourceExhausted, reason, format,
+                               std::forward<Arguments>(arguments)...),
+                     WriteOutcome::kNotApplied);
+}
+
 inline std::string_view GetMessage(const Status& status) {
   return {status.message().data(), status.message().size()};
 }
 
-// Returns status with "context: " before its message.
+// Returns status with "context: " before its message, the same reason, and an unknown outcome.
 Status AddContext(const Status& status, std::string_view context);
 
 bool IsRetryable(const Status& status);

@@ -283,8 +283,11 @@ Task<Status> EtcdClient::CallEndpoint(std::string endpoint, const char* method,
     const std::shared_ptr<Attempt> attempt = call.TakeFinishedAttempt();
     if (attempt == nullptr) continue;
     if (attempt->status.ok() && ParseResponse(attempt->response, response)) co_return OkStatus();
-    co_return MakeError(StatusCode::kUnavailable, "{} failed at {}", method,
-                        attempt->DescribeFailure());
+    // etcd has no status code for it.
+    const bool lacks_leader = attempt->status.error_message() == "etcdserver: no leader";
+    co_return MakeError(StatusCode::kUnavailable,
+                        lacks_leader ? ErrorReason::kNoEtcdLeader : ErrorReason::kNone,
+                        "{} failed at {}", method, attempt->DescribeFailure());
   }
   co_return MakeError(StatusCode::kDeadlineExceeded, "{} did not complete {} within {} ms",
                       endpoint, method, timeout / 1ms);

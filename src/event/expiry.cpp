@@ -3,12 +3,6 @@
 #include "event/timestamp.h"
 
 namespace waybill {
-namespace {
-
-// Only a status's code and message cross the network.
-constexpr std::string_view kOutdatedCutoffMessage = "the retention cutoff has just advanced";
-
-}  // namespace
 
 Status CheckNotExpired(int64_t time_us, int64_t cutoff_us) {
   if (time_us >= cutoff_us) return OkStatus();
@@ -17,12 +11,13 @@ Status CheckNotExpired(int64_t time_us, int64_t cutoff_us) {
 }
 
 Status MakeOutdatedCutoffError(const Status& expiry_error) {
-  return MakeError(StatusCode::kUnavailable, "{}: {}; a retry names the expired events",
-                   kOutdatedCutoffMessage, expiry_error);
+  return MakeError(StatusCode::kUnavailable, ErrorReason::kOutdatedCutoff,
+                   "the retention cutoff has just advanced: {}; a retry names the expired events",
+                   expiry_error);
 }
 
 bool IsOutdatedCutoffError(const Status& status) {
-  return absl::IsUnavailable(status) && GetMessage(status).starts_with(kOutdatedCutoffMessage);
+  return GetReason(status) == ErrorReason::kOutdatedCutoff;
 }
 
 }  // namespace waybill

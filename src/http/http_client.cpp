@@ -3,11 +3,9 @@
 #include <algorithm>
 #include <boost/beast/http/status.hpp>
 #include <cctype>
-#include <cerrno>
 #include <list>
 #include <nlohmann/json.hpp>
 #include <optional>
-#include <system_error>
 
 #include "common/integer_text.h"
 #include "common/url.h"
@@ -217,7 +215,7 @@ Task<StatusOr<HttpResponse>> HttpClient::SendAttempt(Endpoint& endpoint, const H
                                      std::move(connection));
   }
   if (options_.tls == nullptr &&
-      GetMessage(response.status()).find("certificate is not trusted") != std::string_view::npos) {
+      GetReason(response.status()) == ErrorReason::kUntrustedCertificate) {
     co_return MakeError(response.status().code(), "{}; set --ca-file or WAYBILL_CA_FILE",
                         response.status());
   }
@@ -297,7 +295,7 @@ Status ConvertToStatus(const HttpResponse& response) {
 bool MayHaveTakenEffect(const StatusOr<HttpResponse>& response) {
   if (response.ok()) return response->status_code / 100 == 5;
   return IsRetryable(response.status()) &&
-         !GetMessage(response.status()).ends_with(std::generic_category().message(ECONNREFUSED));
+         GetReason(response.status()) != ErrorReason::kConnectionRefused;
 }
 
 bool IsTooLargeForProxy(const HttpResponse& response) {

@@ -8,7 +8,6 @@
 
 #include "common/bytes.h"
 #include "http/http_message.h"
-#include "runtime/tls_session.h"
 
 namespace waybill {
 namespace {
@@ -161,10 +160,10 @@ void HttpConnection::HandleClose(const Status& cause) {
     error_code error;
     parser_->put_eof(error);
   }
-  const bool is_permanent = absl::IsFailedPrecondition(cause) &&
-                            !GetMessage(cause).starts_with(internal::kDamagedRecordMessage);
+  const bool is_permanent =
+      absl::IsFailedPrecondition(cause) && GetReason(cause) != ErrorReason::kDamagedTlsRecord;
   const StatusCode code = is_permanent ? cause.code() : StatusCode::kUnavailable;
-  FailExchange(MakeError(code, "{}: {}", address_, cause));
+  FailExchange(MakeError(code, GetReason(cause), "{}: {}", address_, cause));
 }
 
 void HttpConnection::FailExchange(const Status& error) {

@@ -13,26 +13,23 @@
 namespace waybill {
 namespace {
 
-constexpr std::string_view kStallMessage = "the node's queries are waiting for its disk";
-constexpr std::string_view kSlowReadMessage = "the reads of the node's disk are slow";
-
 uint64_t GetClientQueryId(const proto::QueryControl& control) {
   return control.client_query_id() != 0 ? control.client_query_id() : control.query_id();
 }
 
-Status MakeSlowReadError() { return absl::ResourceExhaustedError(std::string(kSlowReadMessage)); }
+Status MakeSlowReadError() {
+  return MakeRefusal(ErrorReason::kSlowReads, "the reads of the node's disk are slow");
+}
 
 }  // namespace
 
-Status MakeStallError() { return absl::ResourceExhaustedError(std::string(kStallMessage)); }
-
-bool IsStallError(const Status& status) {
-  return absl::IsResourceExhausted(status) && GetMessage(status).ends_with(kStallMessage);
+Status MakeStallError() {
+  return MakeRefusal(ErrorReason::kDiskStalled, "the node's queries are waiting for its disk");
 }
 
-bool IsSlowReadError(const Status& status) {
-  return absl::IsResourceExhausted(status) && GetMessage(status).ends_with(kSlowReadMessage);
-}
+bool IsStallError(const Status& status) { return GetReason(status) == ErrorReason::kDiskStalled; }
+
+bool IsSlowReadError(const Status& status) { return GetReason(status) == ErrorReason::kSlowReads; }
 
 struct QueryScheduler::Slice {
   static constexpr TimePoint kNotStarted = TimePoint::min();

@@ -57,7 +57,9 @@ Status MakeShardError(ShardId shard_id, const Status& last_error) {
     return MakeError(StatusCode::kUnavailable, "shard {}: no replica is reachable", shard_id);
   }
   const StatusCode code = IsRetryable(last_error) ? last_error.code() : StatusCode::kUnavailable;
-  return MakeError(code, "shard {}: {}", shard_id, last_error);
+  // The attempts have followed the topology already, so the caller must not route again.
+  const ErrorReason reason = IsMisrouted(last_error) ? ErrorReason::kNone : GetReason(last_error);
+  return MakeError(code, reason, "shard {}: {}", shard_id, last_error);
 }
 
 }  // namespace waybill

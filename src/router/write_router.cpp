@@ -38,22 +38,6 @@ bool IsLateBatch(std::span<const RowView> rows, int64_t now_us) {
       [&](RowView row) { return row.GetTime() < cutoff_us; });
 }
 
-// The unchanged error of PeerGroup::CheckDiskSpace, which a writer gives before it stores a row.
-bool IsFullDiskRefusal(const Status& status) {
-  return absl::IsResourceExhausted(status) &&
-         GetMessage(status).starts_with("too few replicas of shard");
-}
-
-// The unchanged errors of Writer::CheckCapacity and of a full backfill queue, which also precede
-// the storing of any row.
-bool IsFullQueueRefusal(const Status& status) {
-  const std::string_view message = GetMessage(status);
-  return absl::IsResourceExhausted(status) && message.starts_with("shard ") &&
-         (message.ends_with(" bytes of writes waiting") ||
-          message.ends_with(" bytes waiting for a merge") ||
-          message.ends_with(" bytes of late or repeated events waiting"));
-}
-
 WriteResult MakeUnsavedResult(size_t row_count, const Status& error) {
   WriteResult result{.unsaved_indexes = std::vector<uint32_t>(row_count), .error = error};
   std::iota(result.unsaved_indexes.begin(), result.unsaved_indexes.end(), 0);
@@ -107,7 +91,7 @@ Task<std::unique_ptr<PartitionedBatch>> PartitionRows(WorkerPool& workers, std::
 struct WriteRouter::ShardWrite {
   void RecordCallEnd(const Status& status, TimePoint now) {
     --call_count;
-    may_have_saved_rows |= !(IsFullDiskRefusal(status) || IsFullQueueRefusal(status));
+    may_have_saved_rows |= GetWriteOutcome(status) != WriteOutcome::kNotApplied;
     if (status.ok()) {
       ++saved_piece_count;
       last_progress_time = now;

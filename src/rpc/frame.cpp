@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <limits>
 #include <memory>
 
 #include "common/hash.h"
@@ -49,6 +50,23 @@ Status DeliverFrame(std::string_view frame, FrameDecoder::FrameCallback on_frame
 }
 
 }  // namespace
+
+void SetRequestLimits(FrameHeader& header, RequestClass request_class, Duration timeout) {
+  constexpr Duration kMaxTimeout = std::numeric_limits<uint16_t>::max() * 1ms;
+  header.code = uint8_t(request_class) + 1;
+  // Rounded up, so that a server never drops a request that its caller still awaits.
+  header.details = timeout > kMaxTimeout ? 0 : uint16_t((std::max(timeout, 1ns) + 1ms - 1ns) / 1ms);
+}
+
+std::optional<RequestClass> GetRequestClass(const FrameHeader& header) {
+  if (header.code == 0 || header.code > kRequestClassCount) return std::nullopt;
+  return RequestClass(header.code - 1);
+}
+
+std::optional<Duration> GetRequestTimeout(const FrameHeader& header) {
+  if (header.details == 0) return std::nullopt;
+  return header.details * 1ms;
+}
 
 FrameHeader SealFrameHeader(FrameHeader header, std::string_view payload) {
   header.payload_size = uint32_t(payload.size());

@@ -5,11 +5,14 @@
 #include <google/protobuf/message_lite.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "common/bytes.h"
 #include "common/ids.h"
+#include "common/request_class.h"
+#include "runtime/clock.h"
 #include "runtime/network.h"
 
 namespace waybill {
@@ -24,9 +27,10 @@ struct FrameHeader {
   uint32_t magic = kFrameMagic;
   uint16_t message_version = 0;
   FrameKind kind = {};
-  uint8_t status_code = 0;  // kError only. The payload is then the error message.
+  // kError: the StatusCode; the payload is the message. kRequest: see SetRequestLimits.
+  uint8_t code = 0;
   uint16_t method_id = 0;
-  uint16_t reserved = 0;
+  uint16_t details = 0;  // kError: EncodeErrorDetails. kRequest: see SetRequestLimits.
   NodeId recipient_node_id = 0;
   uint64_t call_id = 0;  // 0 in a probe and in the answer to it.
   ClusterId cluster_id = 0;
@@ -35,6 +39,12 @@ struct FrameHeader {
   uint32_t header_checksum = 0;  // Lets a receiver reject a corrupt payload_size without waiting.
 };
 static_assert(sizeof(FrameHeader) == 48);
+
+// Stores the class of a request, and how long its caller waits for the reply.
+void SetRequestLimits(FrameHeader& header, RequestClass request_class, Duration timeout);
+// Both return nullopt for a request of release 3. So does the second for a timeout above 65 s.
+std::optional<RequestClass> GetRequestClass(const FrameHeader& header);
+std::optional<Duration> GetRequestTimeout(const FrameHeader& header);
 
 // Returns header with payload_size and both checksums set.
 FrameHeader SealFrameHeader(FrameHeader header, std::string_view payload);

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "common/request_class.h"
 #include "proto/backup.pb.h"
 #include "proto/coordinator.pb.h"
 #include "proto/metrics.pb.h"
@@ -21,6 +22,7 @@ struct Method {
   uint16_t id;
   // With TLS, a storage node's certificate may not call it.
   bool requires_admin = false;
+  RequestClass request_class = RequestClass::kCommit;  // Unless a call names another.
 };
 
 // Served by coordinators.
@@ -64,12 +66,18 @@ inline constexpr Method<proto::IdentifyProcessRequest, proto::IdentifyProcessRes
 
 // Served by nodes, for gateways.
 inline constexpr Method<proto::WriteRequest, proto::WriteResponse> kWriteMethod{100};
-inline constexpr Method<proto::TimelineRequest, proto::TimelineResponse> kTimelineMethod{101};
-inline constexpr Method<proto::LatestRequest, proto::LatestResponse> kLatestMethod{102};
-inline constexpr Method<proto::ExportRequest, proto::ExportResponse> kExportMethod{104};
-inline constexpr Method<proto::ListPartsRequest, proto::ListPartsResponse> kListPartsMethod{105};
-inline constexpr Method<proto::AggregateRequest, proto::AggregateResponse> kAggregateMethod{110};
-inline constexpr Method<proto::ScanRequest, proto::ScanResponse> kScanMethod{111};
+inline constexpr Method<proto::TimelineRequest, proto::TimelineResponse> kTimelineMethod{
+    .id = 101, .request_class = RequestClass::kInteractive};
+inline constexpr Method<proto::LatestRequest, proto::LatestResponse> kLatestMethod{
+    .id = 102, .request_class = RequestClass::kInteractive};
+inline constexpr Method<proto::ExportRequest, proto::ExportResponse> kExportMethod{
+    .id = 104, .request_class = RequestClass::kBulk};
+inline constexpr Method<proto::ListPartsRequest, proto::ListPartsResponse> kListPartsMethod{
+    .id = 105, .request_class = RequestClass::kBulk};
+inline constexpr Method<proto::AggregateRequest, proto::AggregateResponse> kAggregateMethod{
+    .id = 110, .request_class = RequestClass::kBulk};
+inline constexpr Method<proto::ScanRequest, proto::ScanResponse> kScanMethod{
+    .id = 111, .request_class = RequestClass::kBulk};
 inline constexpr Method<proto::CancelQueryRequest, proto::CancelQueryResponse> kCancelQueryMethod{
     112};
 
@@ -89,22 +97,27 @@ inline constexpr Method<proto::AdoptMergeRequest, proto::HoldResponse> kAdoptMer
 inline constexpr Method<proto::FetchPartRequest, proto::FetchPartResponse> kFetchPartMethod{204};
 
 // Served by nodes, for an operator's gateway.
-inline constexpr Method<proto::VerifyRequest, proto::VerifyResponse> kVerifyMethod{300};
+inline constexpr Method<proto::VerifyRequest, proto::VerifyResponse> kVerifyMethod{
+    .id = 300, .request_class = RequestClass::kBulk};
 inline constexpr Method<proto::ListQuarantineRequest, proto::ListQuarantineResponse>
     kListQuarantineMethod{301};
-inline constexpr Method<proto::SalvageRequest, proto::SalvageResponse> kSalvageMethod{302};
+inline constexpr Method<proto::SalvageRequest, proto::SalvageResponse> kSalvageMethod{
+    .id = 302, .request_class = RequestClass::kBulk};
 inline constexpr Method<proto::PurgeQuarantineRequest, proto::PurgeQuarantineResponse>
     kPurgeQuarantineMethod{303};
-inline constexpr Method<proto::FindRowsRequest, proto::FindRowsResponse> kFindRowsMethod{310};
-inline constexpr Method<proto::SalvageRequest, proto::SalvageResponse> kSalvageLossMethod{311};
+inline constexpr Method<proto::FindRowsRequest, proto::FindRowsResponse> kFindRowsMethod{
+    .id = 310, .request_class = RequestClass::kBulk};
+inline constexpr Method<proto::SalvageRequest, proto::SalvageResponse> kSalvageLossMethod{
+    .id = 311, .request_class = RequestClass::kBulk};
 inline constexpr Method<proto::DescribeLossesRequest, proto::DescribeLossesResponse>
     kDescribeLossesMethod{312};
 inline constexpr Method<proto::PrepareRemovalRequest, proto::PrepareRemovalResponse>
     kPrepareRemovalMethod{313};
 // Release 3 uses 317.
 inline constexpr Method<proto::CompareOrderRequest, proto::CompareOrderResponse>
-    kCompareOrderMethod{660};
-inline constexpr Method<proto::LowerOrderRequest, proto::LowerOrderResponse> kLowerOrderMethod{661};
+    kCompareOrderMethod{.id = 660, .request_class = RequestClass::kBulk};
+inline constexpr Method<proto::LowerOrderRequest, proto::LowerOrderResponse> kLowerOrderMethod{
+    .id = 661, .request_class = RequestClass::kBulk};
 
 // Served by coordinators, for a recovery.
 inline constexpr Method<proto::InspectLogRequest, proto::InspectLogResponse> kInspectLogMethod{
@@ -126,6 +139,6 @@ inline constexpr Method<proto::LogEvidenceRequest, proto::LogEvidence> kLogEvide
 inline constexpr Method<proto::LogEvidence, proto::ReportEndedRunResponse> kReportEndedRunMethod{
     386};
 inline constexpr Method<proto::VerifyCopiesRequest, proto::VerifyCopiesResponse>
-    kVerifyCopiesMethod{370};
+    kVerifyCopiesMethod{.id = 370, .request_class = RequestClass::kBulk};
 
 }  // namespace waybill

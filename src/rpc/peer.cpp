@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "rpc/error_codec.h"
 
 namespace waybill::internal {
 namespace {
@@ -26,16 +27,14 @@ void CompleteCall(PendingCall& call, Status status) {
   call.completion.NotifyAll();
 }
 
-Status DecodeError(const FrameHeader& header, std::string_view payload, uint16_t message_version) {
+Status DecodeErrorFrame(const FrameHeader& header, std::string_view payload,
+                        uint16_t message_version) {
   // An outdated binary listens until its registration is refused; another process can serve.
   if (header.message_version < message_version &&
-      header.status_code == uint8_t(StatusCode::kUnimplemented)) {
+      header.code == uint8_t(StatusCode::kUnimplemented)) {
     return MakeError(StatusCode::kUnavailable, "{}", payload);
   }
-  const bool is_known_code =
-      header.status_code != 0 && header.status_code <= uint8_t(StatusCode::kUnauthenticated);
-  return MakeError(is_known_code ? StatusCode(header.status_code) : StatusCode::kUnknown, "{}",
-                   payload);
+  return DecodeError(header.code, header.details, payload);
 }
 
 }  // namespace
@@ -51,7 +50,8 @@ Peer::~Peer() {
 }
 
 Status Peer::StartCall(PendingCall& call, uint16_t method_id, NodeId node_id,
-                       const google::protobuf::MessageLite& request, Duration timeout) {
+                       const google::protobuf::MessageLite& request, Duration timeout,
+                       RequestClass request_class) {
   const TimePoint now = context_.runtime.clock.GetTime();
   last_use_time_ = now;
   node_id_ = node_id;
@@ -67,6 +67,7 @@ Status Peer::StartCall(PendingCall& call, uint16_t method_id, NodeId node_id,
   FrameHeader header = MakeHeader(FrameKind::kRequest);
   header.method_id = method_id;
   header.call_id = ++last_call_id_;
+  SetRequestLimits(header, request_class, timeout);
   RETURN_IF_ERROR(SendMessageFrame(connection, header, request));
   loss_sampler_.RecordMessage(connection, context_.losses);
 
@@ -157,7 +158,7 @@ Status Peer::HandleFrame(const FrameHeader& header, std::string_view payload) {
   PendingCall& call = *entry;
   calls_.erase(entry);
   CompleteCall(call, header.kind == FrameKind::kError
-                         ? DecodeError(header, payload, context_.message_version)
+                         ? DecodeErrorFrame(header, payload, context_.message_version)
                          : ParseMessage(payload, *call.response));
   return OkStatus();
 }

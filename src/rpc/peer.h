@@ -77,9 +77,10 @@ class Peer final : public AutoUnlinkHook, private ConnectionHandler {
   Peer& operator=(const Peer&) = delete;
   ~Peer() override;
 
-  // On success, call is pending until its completion is notified.
+  // On success, call is pending until its completion is notified. Otherwise nothing was sent.
   Status StartCall(PendingCall& call, uint16_t method_id, NodeId node_id,
-                   const google::protobuf::MessageLite& request, Duration timeout);
+                   const google::protobuf::MessageLite& request, Duration timeout,
+                   RequestClass request_class);
   void Preconnect();
   // Probes at once, unless the peer is being checked already.
   void StartCheck();

@@ -50,6 +50,16 @@ void RpcClient::ForgetPeer(std::string_view address) {
   std::erase_if(peers_, [&](const auto& peer) { return peer->GetAddress() == address; });
 }
 
+Status RpcClient::StartCall(internal::PendingCall& call, uint16_t method_id, Recipient recipient,
+                            const google::protobuf::MessageLite& request, Duration timeout,
+                            RequestClass request_class) {
+  Status status =
+      GetOrAddPeer(recipient.address)
+          .StartCall(call, method_id, recipient.node_id, request, timeout, request_class);
+  if (status.ok()) return status;
+  return MarkAsCallResult(WithOutcome(std::move(status), WriteOutcome::kNotApplied));
+}
+
 internal::Peer& RpcClient::GetOrAddPeer(std::string_view address) {
   const auto entry = peers_by_address_.find(address);
   if (entry != peers_by_address_.end()) return *entry->second;

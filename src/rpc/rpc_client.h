@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -39,14 +40,16 @@ class RpcClient {
   // Serializes and queues request before it returns, so that calls overlap without being awaited.
   // The result is the handler's, or kUnavailable, kResourceExhausted (the send queue is full),
   // kOutOfRange (a message exceeds kMaxFramePayloadSize) or kDeadlineExceeded. Destroying the task
-  // abandons the reply.
+  // abandons the reply. The handler learns the timeout, and the class, which is by default the
+  // method's. An error's outcome is kNotApplied if no handler saw the request, or if it says so.
   template <typename Request, typename Response>
   Task<StatusOr<Response>> Call(Method<Request, Response> method, Recipient recipient,
-                                const Request& request, Duration timeout) {
+                                const Request& request, Duration timeout,
+                                std::optional<RequestClass> request_class = {}) {
     auto call = std::make_unique<TypedCall<Response>>();
     call->response = &call->message;
-    call->status = GetOrAddPeer(recipient.address)
-                       .StartCall(*call, method.id, recipient.node_id, request, timeout);
+    call->status = StartCall(*call, method.id, recipient, request, timeout,
+                             request_class.value_or(method.request_class));
     return WaitForReply(std::move(call));
   }
 
@@ -80,6 +83,9 @@ class RpcClient {
     co_return std::move(call->message);
   }
 
+  Status StartCall(internal::PendingCall& call, uint16_t method_id, Recipient recipient,
+                   const google::protobuf::MessageLite& request, Duration timeout,
+                   RequestClass request_class);
   internal::Peer& GetOrAddPeer(std::string_view address);
   void ScheduleTimeouts(TimePoint time);
   void HandleTimeouts();

@@ -5,6 +5,7 @@
 
 #include "common/log.h"
 #include "common/version.h"
+#include "rpc/error_codec.h"
 
 namespace waybill {
 namespace {
@@ -53,7 +54,8 @@ class RpcServer::Session final : public std::enable_shared_from_this<Session>,
 
   void SendError(const FrameHeader& request, const Status& error) {
     FrameHeader header = MakeReplyHeader(request, FrameKind::kError);
-    header.status_code = uint8_t(error.code());
+    header.code = uint8_t(error.code());
+    header.details = EncodeErrorDetails(error);
     SendFrame(*connection_, header, GetMessage(error).substr(0, kMaxErrorMessageSize));
   }
 
@@ -85,7 +87,7 @@ class RpcServer::Session final : public std::enable_shared_from_this<Session>,
     const Status status = header.kind == FrameKind::kRequest
                               ? server_.StartCall({weak_from_this(), header}, payload)
                               : AnswerProbe(header);
-    if (!status.ok()) SendError(header, status);
+    if (!status.ok()) SendError(header, WithOutcome(status, WriteOutcome::kNotApplied));
     return OkStatus();
   }
 
@@ -115,7 +117,7 @@ class RpcServer::Session final : public std::enable_shared_from_this<Session>,
 };
 
 size_t RpcServer::Caller::GetQueuedByteCount() const {
-  const std::shared_ptr<Session> session = session_.lock();
+  const std::shared_ptr<Session> session = session_ ? session_->lock() : nullptr;
   return session == nullptr ? 0 : session->GetQueuedByteCount();
 }
 
@@ -143,6 +145,13 @@ Task<> RpcServer::Drain() {
   while (running_call_count_ > 0 || std::ranges::any_of(sessions_, has_unsent_bytes)) {
     co_await SleepFor(runtime_.clock, kDrainPollInterval);
   }
+}
+
+RpcServer::Caller RpcServer::MakeCaller(const IncomingCall& call,
+                                        RequestClass default_class) const {
+  const std::optional<Duration> timeout = GetRequestTimeout(call.header);
+  return {call.session, GetRequestClass(call.header).value_or(default_class),
+          timeout ? runtime_.clock.GetTime() + *timeout : TimePoint::max()};
 }
 
 bool RpcServer::HasAdminRights(const IncomingCall& call) {

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <type_traits>
 #include <utility>
@@ -23,17 +24,27 @@ class RpcServer {
   class Session;
 
  public:
-  // The connection on which a request has arrived.
+  // The sender of one request. A default one is in this process, and waits without a limit.
   class Caller {
    public:
     Caller() = default;
-    explicit Caller(std::weak_ptr<Session> session) : session_(std::move(session)) {}
+    Caller(std::weak_ptr<Session> session, RequestClass request_class, TimePoint deadline)
+        : session_(std::move(session)), request_class_(request_class), deadline_(deadline) {}
 
     // Of the responses that wait to be sent. 0 once the connection has closed.
     size_t GetQueuedByteCount() const;
+    RequestClass GetClass() const { return request_class_; }
+    // Counts from the request's arrival, so it is never before the caller's own deadline.
+    TimePoint GetDeadline() const { return deadline_; }
+    // Whether no reply can be of use: the deadline has passed, or the connection has closed.
+    bool IsExpired(TimePoint now) const {
+      return now >= deadline_ || (session_ && session_->expired());
+    }
 
    private:
-    std::weak_ptr<Session> session_;
+    std::optional<std::weak_ptr<Session>> session_;
+    RequestClass request_class_ = RequestClass::kCommit;
+    TimePoint deadline_ = TimePoint::max();
   };
 
   explicit RpcServer(Runtime& runtime);
@@ -58,7 +69,7 @@ class RpcServer {
     auto start_call = [this, method, handler = std::make_unique<Handler>(std::move(handler))](
                           const IncomingCall& call, std::string_view payload) {
       if (method.requires_admin && !HasAdminRights(call)) return RefuseAdminCall(call);
-      tasks_.Spawn(ServeCall<Request, Response>(*handler, call, payload));
+      tasks_.Spawn(ServeCall<Request, Response>(*handler, method.request_class, call, payload));
     };
     WAYBILL_CHECK(methods_.emplace(method.id, std::move(start_call)).second);
   }
@@ -71,24 +82,28 @@ class RpcServer {
 
   // payload is valid only until the first suspension.
   template <typename Request, typename Response, typename Handler>
-  Task<> ServeCall(Handler& handler, IncomingCall call, std::string_view payload) {
+  Task<> ServeCall(Handler& handler, RequestClass default_class, IncomingCall call,
+                   std::string_view payload) {
     Request request;
     if (const Status status = ParseMessage(payload, request); !status.ok()) {
       co_return FinishCall(call, status);
     }
-    const StatusOr<Response> response = co_await StartHandler(handler, std::move(request), call);
+    const StatusOr<Response> response =
+        co_await StartHandler(handler, std::move(request), default_class, call);
     response.ok() ? FinishCall(call, &*response) : FinishCall(call, response.status());
   }
 
   template <typename Handler, typename Request>
-  static auto StartHandler(Handler& handler, Request&& request, const IncomingCall& call) {
+  auto StartHandler(Handler& handler, Request&& request, RequestClass default_class,
+                    const IncomingCall& call) {
     if constexpr (std::is_invocable_v<Handler&, Request, Caller>) {
-      return handler(std::forward<Request>(request), Caller(call.session));
+      return handler(std::forward<Request>(request), MakeCaller(call, default_class));
     } else {
       return handler(std::forward<Request>(request));
     }
   }
 
+  Caller MakeCaller(const IncomingCall& call, RequestClass default_class) const;
   static bool HasAdminRights(const IncomingCall& call);
   void RefuseAdminCall(const IncomingCall& call);
   Status CheckIdentity(const FrameHeader& header) const;

@@ -58,7 +58,10 @@ int OpenSocket(const SocketAddress& address) {
 }
 
 Status MakeSocketError(std::string_view operation, int error) {
-  return MakeError(StatusCode::kUnavailable, "cannot {}: {}", operation,
+  const ErrorReason reason = error == ECONNREFUSED ? ErrorReason::kConnectionRefused
+                             : error == ETIMEDOUT  ? ErrorReason::kConnectTimeout
+                                                   : ErrorReason::kNone;
+  return MakeError(StatusCode::kUnavailable, reason, "cannot {}: {}", operation,
                    std::generic_category().message(error));
 }
 

@@ -160,14 +160,17 @@ Status TlsSession::TakeError() const {
   const int reason_code = ERR_GET_REASON(ERR_peek_last_error());
   std::string reason = TakeOpenSslError();
   if (IsDamagedRecordError(reason_code, has_completed_handshake_)) {
-    return MakeError(StatusCode::kFailedPrecondition, "{}: {}", kDamagedRecordMessage, reason);
+    return MakeError(StatusCode::kFailedPrecondition, ErrorReason::kDamagedTlsRecord,
+                     "TLS: a record is damaged: {}", reason);
   }
   if (const long result = SSL_get_verify_result(ssl_.get()); result != X509_V_OK) {
     const bool lacks_role =
         SSL_is_server(ssl_.get()) != 0 && result == X509_V_ERR_HOSTNAME_MISMATCH;
-    reason = fmt::format("the peer's certificate is not trusted: {}",
-                         lacks_role ? "wrong role" : X509_verify_cert_error_string(result));
-  } else if (reason_code == SSL_R_WRONG_VERSION_NUMBER) {
+    return MakeError(StatusCode::kFailedPrecondition, ErrorReason::kUntrustedCertificate,
+                     "TLS: the peer's certificate is not trusted: {}",
+                     lacks_role ? "wrong role" : X509_verify_cert_error_string(result));
+  }
+  if (reason_code == SSL_R_WRONG_VERSION_NUMBER) {
     reason = "the peer does not use TLS";
   } else if (reason_code > SSL_AD_REASON_OFFSET && reason_code < SSL_AD_REASON_OFFSET + 256) {
     reason = fmt::format("the peer refused the connection: {}", reason);

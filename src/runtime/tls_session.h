@@ -1,4 +1,4 @@
-// Internal to EventLoop, apart from kDamagedRecordMessage.
+// Internal to EventLoop.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -15,9 +15,6 @@
 #include "runtime/tls_context.h"
 
 namespace waybill::internal {
-
-// Starts the message of a failure that a new connection may not have.
-inline constexpr std::string_view kDamagedRecordMessage = "TLS: a record is damaged";
 
 // One side of the TLS protocol, without I/O. One thread at a time may use it.
 class TlsSession {

@@ -168,7 +168,9 @@ void TlsStream::BeginHandshake(TlsContext& tls, std::string server_host) {
   handshake_->tls = tls.shared_from_this();
   handshake_->server_host = std::move(server_host);
   socket_.SetHandler(this);
-  ScheduleFailure(absl::UnavailableError("the TLS handshake timed out"), kHandshakeTimeout);
+  ScheduleFailure(MakeError(StatusCode::kUnavailable, ErrorReason::kConnectTimeout,
+                            "the TLS handshake timed out"),
+                  kHandshakeTimeout);
 }
 
 void TlsStream::ScheduleFailure(Status cause, Duration delay) {

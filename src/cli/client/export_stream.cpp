@@ -147,7 +147,7 @@ class ExportReceiver {
     void RecordAttempt(const StatusOr<HttpResponse>& response) {
       // The timeouts of a connect and of a handshake are kUnavailable.
       const bool is_timeout = absl::IsDeadlineExceeded(response.status()) ||
-                              GetMessage(response.status()).ends_with("timed out");
+                              GetReason(response.status()) == ErrorReason::kConnectTimeout;
       timeout_count += is_timeout;
       is_after_first_timeout = is_timeout && timeout_count == 1;
     }

@@ -6,8 +6,6 @@
 namespace waybill {
 namespace {
 
-constexpr std::string_view kFrozenMessage = "commits are frozen";
-
 Status ApplyRecords(ClusterState& state, const std::vector<StoredRecord>& records,
                     LogIndex last_index = std::numeric_limits<LogIndex>::max()) {
   for (const StoredRecord& record : records) {
@@ -19,9 +17,7 @@ Status ApplyRecords(ClusterState& state, const std::vector<StoredRecord>& record
 
 }  // namespace
 
-bool IsFrozenError(const Status& status) {
-  return GetMessage(status).find(kFrozenMessage) != std::string_view::npos;
-}
+bool IsFrozenError(const Status& status) { return GetReason(status) == ErrorReason::kLogFrozen; }
 
 LogFollower::LogFollower(Runtime& runtime, CoordinationLog& log, size_t retained_edits_per_shard,
                          Callbacks callbacks)
@@ -170,7 +166,8 @@ void LogFollower::UpdateStopStatus() {
       divergence_.ok() ? state_.GetFreezeReason() : MakeFreezeReason(divergence_);
   const Status status = reason.empty()
                             ? OkStatus()
-                            : MakeError(StatusCode::kUnavailable, "{}: {}", kFrozenMessage, reason);
+                            : MakeError(StatusCode::kUnavailable, ErrorReason::kLogFrozen,
+                                        "commits are frozen: {}", reason);
   if (std::exchange(stop_status_, status) == status) return;
   status.ok() ? LogInfo("commits are no longer frozen")
               : LogError("commits are frozen", {{"reason", reason}});

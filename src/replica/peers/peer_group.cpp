@@ -202,9 +202,9 @@ Status PeerGroup::CheckDiskSpace() const {
     }
   }
   if (full_node_names.empty() || HasWriteQuorum(replica_count)) return OkStatus();
-  return MakeError(StatusCode::kResourceExhausted,
-                   "too few replicas of shard {} have space: the disk is full on {}",
-                   state_.GetShardId(), fmt::join(full_node_names, ", "));
+  return MakeRefusal(ErrorReason::kDiskFull,
+                     "too few replicas of shard {} have space: the disk is full on {}",
+                     state_.GetShardId(), fmt::join(full_node_names, ", "));
 }
 
 void PeerGroup::RequestAgreement() {

@@ -60,9 +60,9 @@ Task<Status> DuplicateChecker::CheckBatch(std::shared_ptr<RowBatch> batch,
     if (!parts.empty() && queue.job_count >= max_job_count) {
       if (is_backfill && checked_version == 0 &&
           queue.waiting_byte_count >= kMaxWaitingBackfillBytes) {
-        co_return MakeError(StatusCode::kResourceExhausted,
-                            "shard {} has {} bytes of late or repeated events waiting",
-                            state_.GetShardId(), queue.waiting_byte_count);
+        co_return MakeRefusal(ErrorReason::kOverloaded,
+                              "shard {} has {} bytes of late or repeated events waiting",
+                              state_.GetShardId(), queue.waiting_byte_count);
       }
       // The selection would be outdated after the wait, and would keep retired parts in memory.
       parts.clear();

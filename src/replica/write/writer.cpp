@@ -52,9 +52,9 @@ Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest req
   }
   bool was_forwarded = false;
   bool has_lost_reply = false;
-  // A gateway takes an unchanged refusal as proof that no row was stored.
+  // A gateway of release 3 takes a refusal's unchanged message as proof that no row was stored.
   const auto annotate_error = [&was_forwarded](const Status& error) {
-    return was_forwarded && absl::IsResourceExhausted(error)
+    return was_forwarded && GetWriteOutcome(error) == WriteOutcome::kNotApplied
                ? AddContext(error, "the previous writer may have stored the rows")
                : error;
   };
@@ -73,7 +73,10 @@ Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest req
     auto response = co_await context_.rpc.Call(kWriteMethod, peers_.GetRecipient(*peer), request,
                                                kForwardTimeout);
     writer = peers_.ChooseWriter();
-    if (response.ok() || writer != context_.node_id) co_return response;
+    if (response.ok()) co_return response;
+    if (writer != context_.node_id) {
+      co_return WithOutcome(response.status(), GetWriteOutcome(response.status()));
+    }
     was_forwarded = true;
     has_lost_reply = !context_.rpc.IsReachable(address);
   }
@@ -119,15 +122,15 @@ Status Writer::CheckCapacity(size_t byte_count) const {
   const size_t queued_bytes = GetQueuedBytes();
   if (queued_bytes > 0 && queued_bytes + byte_count > max_byte_count) {
     ++context_.counters.queue_refusal_count;
-    return MakeError(StatusCode::kResourceExhausted, "shard {} has {} bytes of writes waiting",
-                     state_.GetShardId(), admitted_bytes_);
+    return MakeRefusal(ErrorReason::kOverloaded, "shard {} has {} bytes of writes waiting",
+                       state_.GetShardId(), admitted_bytes_);
   }
   if (state_.IsMergeBacklogFull()) {
     const PartIndex& index = state_.GetIndex();
     ++context_.counters.merge_backlog_refusal_count;
-    return MakeError(StatusCode::kResourceExhausted,
-                     "shard {} has {} parts of {} bytes waiting for a merge", state_.GetShardId(),
-                     index.GetInsertParts().size(), index.GetInsertPartBytes());
+    return MakeRefusal(ErrorReason::kMergeBacklog,
+                       "shard {} has {} parts of {} bytes waiting for a merge", state_.GetShardId(),
+                       index.GetInsertParts().size(), index.GetInsertPartBytes());
   }
   return OkStatus();
 }

@@ -93,8 +93,7 @@ Task<> EtcdMonitor::PollMember(std::string endpoint, Member& member) {
   Clock& clock = runtime_.clock;
   for (TimePoint down_time = TimePoint::max();;) {
     const auto list = co_await CommitThroughMember(endpoint);
-    // etcd has no status code for it.
-    member.lacks_leader = GetMessage(list.status()).ends_with("etcdserver: no leader");
+    member.lacks_leader = GetReason(list.status()) == ErrorReason::kNoEtcdLeader;
     if (list.ok()) {
       down_time = TimePoint::max();
       member.is_up = true;

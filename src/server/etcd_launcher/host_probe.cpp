@@ -1,9 +1,7 @@
 #include "server/etcd_launcher/host_probe.h"
 
-#include <cerrno>
 #include <memory>
 #include <optional>
-#include <system_error>
 
 namespace waybill {
 namespace {
@@ -28,8 +26,7 @@ Task<bool> IsHostReachable(Runtime& runtime, std::string address) {
   while (runtime.clock.GetTime() < deadline) {
     co_await SleepFor(runtime.clock, kPollInterval);
     if (observer.cause) {
-      co_return GetMessage(*observer.cause)
-          .ends_with(std::generic_category().message(ECONNREFUSED));
+      co_return GetReason(*observer.cause) == ErrorReason::kConnectionRefused;
     }
     if (connection->GetPendingStep().empty()) co_return true;
   }

@@ -270,7 +270,7 @@ class Supervisor {
       launch_.last_index = status->commit_index();
     }
     if (!status.ok()) {
-      const bool has_lost_leader = GetMessage(status.status()).ends_with("etcdserver: no leader");
+      const bool has_lost_leader = GetReason(status.status()) == ErrorReason::kNoEtcdLeader;
       // A member that has a leader answers no client until its first commit.
       const bool is_starting_with_leader = !has_lost_leader && elections_->HasLeader();
       if (!is_starting_with_leader && co_await ObserveWithoutLeader(has_lost_leader)) {

@@ -287,7 +287,7 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
     const SimulatedNetwork::Binding& binding = network_.bindings_[address_];
     if (binding.on_accept.expired()) {
       scheduler_.IncrementCounter("network.refused");
-      Break(endpoints_[0], "Connection refused");
+      Break(endpoints_[0], "Connection refused", ErrorReason::kConnectionRefused);
       return;
     }
     endpoints_[1].host = binding.host;
@@ -322,10 +322,10 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
     }
   }
 
-  void Break(Endpoint& endpoint, std::string_view cause) {
+  void Break(Endpoint& endpoint, std::string_view cause, ErrorReason reason = {}) {
     endpoint.is_broken = true;
     endpoint.packets.clear();
-    endpoint.close_cause = MakeError(StatusCode::kUnavailable, "{}: {}", address_, cause);
+    endpoint.close_cause = MakeError(StatusCode::kUnavailable, reason, "{}: {}", address_, cause);
     ScheduleRead(endpoint);
   }
 

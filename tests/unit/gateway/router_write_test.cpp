@@ -145,7 +145,7 @@ TEST_F(RouterTest, OverloadAndInvalidWritesAreNotRetried) {
 }
 
 TEST_F(RouterTest, WriteSkipsAReplicaWhoseRpcServerIsSaturated) {
-  replicas_[0].error = absl::ResourceExhaustedError("the recipient is overloaded: 8192 requests");
+  replicas_[0].error = MakeSaturatedError("8192 requests");
   ExpectSaved(batch_);
   EXPECT_THAT(TakeRequestCounts(), ElementsAre(1, 1, 0));
 }
@@ -160,7 +160,7 @@ TEST_F(RouterTest, BatchIsNotRefusedBecauseOfItsOwnPieces) {
 
 TEST_F(RouterTest, FullDisksRefuseABatchOnlyIfNoRowMayBeStored) {
   for (FakeReplica& replica : replicas_) {
-    replica.error = absl::ResourceExhaustedError("too few replicas of shard 1 have space");
+    replica.error = MakeRefusal(ErrorReason::kDiskFull, "too few replicas of shard 1 have space");
   }
   EXPECT_TRUE(WriteRows(batch_).was_refused);
   replicas_[0].error = absl::UnavailableError("the commit timed out");
@@ -170,17 +170,16 @@ TEST_F(RouterTest, FullDisksRefuseABatchOnlyIfNoRowMayBeStored) {
 }
 
 TEST_F(RouterTest, FullQueuesRefuseABatchOnlyIfNoRowMayBeStored) {
-  const auto is_refused = [this](const std::string& message) {
-    for (FakeReplica& replica : replicas_) replica.error = absl::ResourceExhaustedError(message);
+  const auto is_refused = [this](const Status& error) {
+    for (FakeReplica& replica : replicas_) replica.error = error;
     return WriteRows(batch_).was_refused;
   };
-  const std::string full_queue = "shard 1 has 9 bytes of writes waiting";
+  const Status full_queue = MakeRefusal(ErrorReason::kOverloaded, "the queue is full");
   EXPECT_TRUE(is_refused(full_queue));
-  EXPECT_TRUE(is_refused("shard 1 has 9 parts of 9 bytes waiting for a merge"));
-  EXPECT_TRUE(is_refused("shard 1 has 9 bytes of late or repeated events waiting"));
-  EXPECT_FALSE(is_refused("the previous writer may have stored the rows: " + full_queue));
+  EXPECT_TRUE(is_refused(MakeRefusal(ErrorReason::kMergeBacklog, "merges are behind")));
+  EXPECT_FALSE(is_refused(AddContext(full_queue, "the previous writer may have stored the rows")));
   replicas_[0].error = OkStatus();
-  replicas_[3].error = absl::ResourceExhaustedError(full_queue);
+  replicas_[3].error = full_queue;
   EXPECT_FALSE(WriteRows(batch_).was_refused) << "the first shard has saved its rows";
 }
 

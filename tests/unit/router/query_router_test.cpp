@@ -42,7 +42,7 @@ class QueryNode final : private SnapshotProvider, private WorkerPool {
   Task<Status> WaitUntilFresh(HashRange hash_range, const proto::ReadOptions&) override {
     ++request_count;
     if (std::exchange(has_slow_reads, false)) {
-      co_return absl::ResourceExhaustedError("the reads of the node's disk are slow");
+      co_return MakeRefusal(ErrorReason::kSlowReads, "the reads of the node's disk are slow");
     }
     CO_RETURN_IF_ERROR(freshness_status);
     co_return FindShardForRange(*topology_, hash_range).status();

@@ -80,9 +80,9 @@ TEST_F(RpcTest, RefusesAnUnknownVersionOrPayloadAndKeepsTheConnection) {
   SendFrame(*raw_client.connection, header, "\xff\xff");
   SendFrame(*raw_client.connection, header);
   ASSERT_TRUE(world_.RunUntil([&] { return raw_client.headers.size() == 3; }));
-  EXPECT_EQ(StatusCode(raw_client.headers[0].status_code), StatusCode::kUnimplemented);
+  EXPECT_EQ(StatusCode(raw_client.headers[0].code), StatusCode::kUnimplemented);
   EXPECT_EQ(raw_client.headers[0].call_id, 7);
-  EXPECT_EQ(StatusCode(raw_client.headers[1].status_code), StatusCode::kInternal);
+  EXPECT_EQ(StatusCode(raw_client.headers[1].code), StatusCode::kInternal);
   EXPECT_EQ(raw_client.headers[2].kind, FrameKind::kResponse);
 }
 

@@ -13,7 +13,7 @@ struct OutdatedServer final : ConnectionHandler {
     const auto refuse_request = [this](FrameHeader header, std::string_view /*payload*/) {
       header.message_version = 1;
       header.kind = FrameKind::kError;
-      header.status_code = uint8_t(StatusCode::kUnimplemented);
+      header.code = uint8_t(StatusCode::kUnimplemented);
       SendFrame(*connection, header, "unsupported");
       return OkStatus();
     };
