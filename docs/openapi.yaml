@@ -196,6 +196,11 @@ paths:
                   type: object
                   description: An event must meet the condition of each field.
                   additionalProperties: {$ref: "#/components/schemas/Condition"}
+                source: {type: string, enum: [events, latest], default: events, description: "`latest` uses each shipment's last selected event."}
+                latest_where:
+                  type: object
+                  description: With the source `latest`, that event must also meet these.
+                  additionalProperties: {$ref: "#/components/schemas/Condition"}
                 group_by:
                   type: array
                   maxItems: 8
@@ -1055,7 +1060,7 @@ components:
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         next_cursor: {type: string, description: Present if more events remain.}
     Condition:
-      description: A value, null for an absent field, a list of those, or a range.
+      description: A value, null for an absent field, a list of those, a range, a negation, or a test of one array element.
       anyOf:
         - {type: string, nullable: true}
         - {type: number}
@@ -1069,6 +1074,8 @@ components:
             gt: {$ref: "#/components/schemas/Bound"}
             lt: {$ref: "#/components/schemas/Bound"}
             lte: {$ref: "#/components/schemas/Bound"}
+            ne: {description: A Condition.}
+            match: {type: object, description: A Condition for each field of the element.}
     Bound:
       oneOf: [{type: number}, {type: string}]
     RejectedEvents:

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <map>
 #include <optional>
-#include <string>
 #include <string_view>
 
 #include "gateway/endpoints.h"
+#include "gateway/query_conditions.h"
 #include "proto/query.pb.h"
 
 namespace waybill {
@@ -20,8 +19,7 @@ struct QueryBody {
   proto::ReadOptions options;
   proto::Filter filter;
   std::optional<proto::Grouping> grouping;  // Absent for a scan.
-  // The other spellings of event_time that have a value which is no time, each with the reason.
-  std::map<std::string, Status> time_errors;
+  TimeErrors time_errors;
 };
 
 // Reads the body of POST /v1/query. Its scalar members are added to call.parameters.

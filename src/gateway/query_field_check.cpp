@@ -50,6 +50,9 @@ NameErrors ListNameErrors(const QueryBody& body) {
     }
   };
   for (const auto& condition : body.filter.conditions()) add_name(condition.field(), false);
+  for (const auto& condition : body.filter.latest().conditions()) {
+    add_name(condition.field(), false);
+  }
   if (!body.grouping) return names;
   for (const auto& aggregate : body.grouping->aggregates()) add_name(aggregate.field(), false);
   for (const std::string& key : body.grouping->keys()) add_name(key, true);

@@ -56,6 +56,19 @@ Status LoadReadOptions(const EndpointCall& call, proto::ReadOptions& options) {
   return LoadTimeRange(call.parameters, options);
 }
 
+void IntersectTimeRange(TimeRange times, proto::ReadOptions& options) {
+  if (options.has_time_range()) times = times.Intersect(FromProto(options.time_range()));
+  ToProto(times, options.mutable_time_range());
+}
+
+Task<StatusOr<int64_t>> WaitForLatestHorizonUs(Router& router) {
+  constexpr std::chrono::microseconds kLatestHorizon = 5min;
+  const StatusOr<int64_t> now_us =
+      co_await router.GetClusterClock().WaitForTimeUs(ClockEvidence::kUndisputed);
+  if (!now_us.ok()) co_return AddContext(now_us.status(), R"(cannot choose the default "to")");
+  co_return *now_us + kLatestHorizon.count();
+}
+
 std::string MakeCursorSuffix(const EndpointCall& call, LogIndex manifest_version) {
   return FormatCursorToken(call.cluster_id, manifest_version);
 }

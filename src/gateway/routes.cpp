@@ -19,8 +19,9 @@ constexpr std::string_view kIngestParameters[] = {"timezone", "on_invalid", "dec
 constexpr std::string_view kTimelineParameters[] = {"limit", "token", "consistency", "from",
                                                     "to",    "order", "cursor",      "timezone"};
 constexpr std::string_view kLatestParameters[] = {"token", "consistency", "to", "timezone"};
-constexpr std::string_view kQueryParameters[] = {
-    "token", "consistency", "from", "to", "timezone", "limit", "cursor", "order", "timeout_ms"};
+constexpr std::string_view kQueryParameters[] = {"token",      "consistency", "from",   "to",
+                                                 "timezone",   "limit",       "cursor", "order",
+                                                 "timeout_ms", "source"};
 constexpr std::string_view kExportParameters[] = {"token", "consistency", "from",
                                                   "to",    "cursor",      "timezone"};
 constexpr std::string_view kClusterParameters[] = {"history"};

@@ -37,7 +37,8 @@ size_t FindName(const std::array<std::string_view, kCount>& names, std::string_v
 
 }  // namespace
 
-StatusOr<Field> Field::FromName(std::string_view name, proto::FieldMatching matching) {
+StatusOr<Field> Field::FromName(std::string_view name, proto::FieldMatching matching,
+                                FieldScope scope) {
   if (name.empty() || name.size() > kMaxFieldNameSize) {
     return MakeError(StatusCode::kInvalidArgument, "a field name has 1 to {} bytes, but {} has {}",
                      kMaxFieldNameSize, QuoteText(name), name.size());
@@ -45,6 +46,7 @@ StatusOr<Field> Field::FromName(std::string_view name, proto::FieldMatching matc
   Field field{.is_flexible = matching != proto::FIELD_MATCHING_LITERAL,
               .has_value_order = matching == proto::FIELD_MATCHING_VALUE_ORDER};
   AppendJsonString(name, field.quoted_name);
+  if (scope == FieldScope::kElement) return field;
   if (name == "shipment_id") {
     field.kind = FieldKind::kShipmentId;
   } else if (name == "event_time") {

@@ -22,9 +22,13 @@ namespace waybill {
 
 enum class FieldKind : uint8_t { kShipmentId, kTime, kString, kNumber, kExtra };
 
+// What a field name is relative to. An element of an array has no known fields.
+enum class FieldScope : uint8_t { kEvent, kElement };
+
 struct Field {
   // A name that is not a known field is an extra field.
-  static StatusOr<Field> FromName(std::string_view name, proto::FieldMatching matching);
+  static StatusOr<Field> FromName(std::string_view name, proto::FieldMatching matching,
+                                  FieldScope scope = FieldScope::kEvent);
 
   FieldKind kind = FieldKind::kExtra;
   size_t index = 0;              // In kStringFieldNames or kNumberFieldNames.

@@ -7,6 +7,7 @@
 #include "manifest/proto_conversion.h"
 #include "query/aggregate_execution.h"
 #include "query/export_page.h"
+#include "query/latest_execution.h"
 #include "query/query_job.h"
 #include "query/scan_execution.h"
 
@@ -248,9 +249,23 @@ Task<StatusOr<std::shared_ptr<Execution>>> QueryService::RunQuery(const Request&
   co_return failed_part ? HandleReadError(*failed_part, status) : status;
 }
 
+template <typename Execution, typename Request, typename Argument>
+Task<StatusOr<typename Execution::Response>> QueryService::RunLatestQuery(const Request& request,
+                                                                          RpcServer::Caller caller,
+                                                                          Argument argument) {
+  CO_ASSIGN_OR_RETURN(RowFilter filter, RowFilter::CreateForLatest(request.filter()));
+  CO_ASSIGN_OR_RETURN(const auto execution,
+                      co_await RunQuery<Execution>(request, std::move(caller), std::move(filter),
+                                                   std::move(argument)));
+  co_return execution->TakeResponse();
+}
+
 Task<StatusOr<proto::AggregateResponse>> QueryService::HandleAggregate(
     proto::AggregateRequest request) {
   CO_ASSIGN_OR_RETURN(GroupTable table, GroupTable::Create(request.grouping()));
+  if (request.filter().has_latest()) {
+    co_return co_await RunLatestQuery<LatestAggregateExecution>(request, {}, std::move(table));
+  }
   CO_ASSIGN_OR_RETURN(const auto execution,
                       co_await RunQuery<AggregateExecution>(request, {}, std::move(table)));
   co_return execution->TakeResponse();
@@ -262,6 +277,9 @@ Task<StatusOr<proto::ScanResponse>> QueryService::HandleScan(proto::ScanRequest 
       request.max_byte_count() > kMaxPageBytes) {
     co_return MakeError(StatusCode::kInvalidArgument, "a page cannot have {} rows and {} bytes",
                         request.max_row_count(), request.max_byte_count());
+  }
+  if (request.filter().has_latest()) {
+    co_return co_await RunLatestQuery<LatestScanExecution>(request, caller, request);
   }
   CO_ASSIGN_OR_RETURN(const TimeRange time_range, ParseReadOptions(request.options()));
   proto::ScanResponse response;

@@ -68,6 +68,11 @@ class QueryService {
   Task<StatusOr<std::shared_ptr<Execution>>> RunQuery(const Request& request,
                                                       RpcServer::Caller caller,
                                                       Arguments&&... arguments);
+  // The same for a LatestExecution.
+  template <typename Execution, typename Request, typename Argument>
+  Task<StatusOr<typename Execution::Response>> RunLatestQuery(const Request& request,
+                                                              RpcServer::Caller caller,
+                                                              Argument argument);
   // Sets the parts and the shipment hashes of input.
   Status SelectQueryParts(const proto::Filter& filter, QueryInput& input);
 

@@ -1,6 +1,7 @@
 #include "query/row_filter.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "event/json_text.h"
 #include "query/json_cell.h"
@@ -13,6 +14,11 @@ Status CheckCondition(FieldKind kind, const proto::Condition& condition) {
   if (size_t(condition.cells_size()) > kMaxConditionValueCount) {
     return MakeError(StatusCode::kOutOfRange, "\"where\" lists {} values of {}; the limit is {}",
                      condition.cells_size(), QuoteText(condition.field()), kMaxConditionValueCount);
+  }
+  if (condition.has_element() && kind != FieldKind::kExtra) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     R"("match" needs a field that can hold objects, and {} is a known field)",
+                     QuoteText(condition.field()));
   }
   for (const std::string& cell : condition.cells()) RETURN_IF_ERROR(CheckCell(kind, cell));
   if (condition.has_lower()) RETURN_IF_ERROR(CheckCell(kind, condition.lower().cell()));
@@ -43,11 +49,18 @@ bool HasAcceptedValue(std::string_view cell, const Predicate& is_accepted) {
   return false;
 }
 
+size_t CountConditions(const google::protobuf::RepeatedPtrField<proto::Condition>& conditions) {
+  size_t count = conditions.size();
+  for (const auto& condition : conditions)
+    count += CountConditions(condition.element().conditions());
+  return count;
+}
+
 }  // namespace
 
 std::optional<std::vector<uint64_t>> ListShipmentHashes(const proto::Filter& filter) {
   for (const proto::Condition& condition : filter.conditions()) {
-    if (condition.field() != "shipment_id" || IsRange(condition)) continue;
+    if (condition.field() != "shipment_id" || !IsValueList(condition)) continue;
     std::vector<uint64_t> hashes;
     for (const std::string& id : condition.cells()) hashes.push_back(HashShipmentId(id));
     std::ranges::sort(hashes);
@@ -57,17 +70,29 @@ std::optional<std::vector<uint64_t>> ListShipmentHashes(const proto::Filter& fil
 }
 
 StatusOr<RowFilter> RowFilter::Create(const proto::Filter& message) {
-  if (size_t(message.conditions_size()) > kMaxConditionCount) {
+  const size_t condition_count =
+      CountConditions(message.conditions()) + CountConditions(message.latest().conditions());
+  if (condition_count > kMaxConditionCount) {
     return MakeError(StatusCode::kOutOfRange, "\"where\" has {} fields; the limit is {}",
-                     message.conditions_size(), kMaxConditionCount);
+                     condition_count, kMaxConditionCount);
   }
   if (message.ByteSizeLong() > kMaxFilterBytes) {
     return MakeError(StatusCode::kOutOfRange, "\"where\" has {} bytes; the limit is {}",
                      message.ByteSizeLong(), kMaxFilterBytes);
   }
+  RETURN_IF_ERROR(CreateForLatest(message).status());
+  return Create(message.conditions(), message.matching(), FieldScope::kEvent);
+}
+
+StatusOr<RowFilter> RowFilter::CreateForLatest(const proto::Filter& message) {
+  return Create(message.latest().conditions(), message.matching(), FieldScope::kEvent);
+}
+
+StatusOr<RowFilter> RowFilter::Create(const Conditions& conditions, proto::FieldMatching matching,
+                                      FieldScope scope) {
   RowFilter filter;
-  for (const proto::Condition& condition : message.conditions()) {
-    ASSIGN_OR_RETURN(Condition parsed_condition, Condition::Create(condition, message.matching()));
+  for (const proto::Condition& condition : conditions) {
+    ASSIGN_OR_RETURN(Condition parsed_condition, Condition::Create(condition, matching, scope));
     filter.conditions_.push_back(std::move(parsed_condition));
   }
   // The kinds are in the order of their decoding cost.
@@ -76,22 +101,40 @@ StatusOr<RowFilter> RowFilter::Create(const proto::Filter& message) {
 }
 
 Status RowFilter::FilterRows(ColumnBatch& batch, RowSelection& rows) {
+  const std::vector<AmbiguousMatch> matches = KeepPossibleMatches(batch, rows);
+  return matches.empty() ? OkStatus() : matches[0].condition->MakeNotationError(matches[0].cell);
+}
+
+std::vector<RowFilter::AmbiguousMatch> RowFilter::KeepPossibleMatches(ColumnBatch& batch,
+                                                                      RowSelection& rows) {
   for (Condition& condition : conditions_) {
     if (!rows.empty()) condition.FilterRows(batch, rows);
   }
   // Only now, since another condition may have excluded the row.
-  for (const Condition& condition : conditions_) RETURN_IF_ERROR(condition.CheckNotation(rows));
-  return OkStatus();
+  std::vector<AmbiguousMatch> matches;
+  for (const Condition& condition : conditions_) {
+    for (const AmbiguousMatch& match : condition.GetAmbiguousMatches()) {
+      if (std::ranges::binary_search(rows, match.row_index)) matches.push_back(match);
+    }
+  }
+  std::ranges::stable_sort(matches, {}, &AmbiguousMatch::row_index);
+  return matches;
 }
 
 StatusOr<RowFilter::Condition> RowFilter::Condition::Create(const proto::Condition& message,
-                                                            proto::FieldMatching matching) {
-  ASSIGN_OR_RETURN(Field field, Field::FromName(message.field(), matching));
+                                                            proto::FieldMatching matching,
+                                                            FieldScope scope) {
+  ASSIGN_OR_RETURN(Field field, Field::FromName(message.field(), matching, scope));
   RETURN_IF_ERROR(CheckCondition(field.kind, message));
   Condition condition(std::move(field), message);
   if (message.has_extra_condition()) {
-    ASSIGN_OR_RETURN(Condition extra_condition, Create(message.extra_condition(), matching));
+    ASSIGN_OR_RETURN(Condition extra_condition, Create(message.extra_condition(), matching, scope));
     condition.extra_condition_ = std::make_unique<Condition>(std::move(extra_condition));
+  }
+  if (message.has_element()) {
+    ASSIGN_OR_RETURN(RowFilter filter, RowFilter::Create(message.element().conditions(), matching,
+                                                         FieldScope::kElement));
+    condition.element_filter_ = std::make_unique<RowFilter>(std::move(filter));
   }
   return condition;
 }
@@ -108,8 +151,24 @@ RowFilter::Condition::Condition(Field field, proto::Condition message)
 
 void RowFilter::Condition::FilterRows(ColumnBatch& batch, RowSelection& rows) {
   ambiguous_matches_.clear();
+  if (!message_.is_negated()) return KeepMatchingRows(batch, rows);
+  RowSelection matching_rows = rows;
+  KeepMatchingRows(batch, matching_rows);
+  auto match = matching_rows.begin();
+  KeepRows(rows, [&](uint16_t row_index) {
+    if (match == matching_rows.end() || *match != row_index) return true;
+    ++match;
+    return IsAmbiguous(row_index);
+  });
+}
+
+bool RowFilter::Condition::IsAmbiguous(uint16_t row_index) const {
+  return std::ranges::binary_search(ambiguous_matches_, row_index, {}, &AmbiguousMatch::row_index);
+}
+
+void RowFilter::Condition::KeepMatchingRows(ColumnBatch& batch, RowSelection& rows) {
+  if (element_filter_) return FilterRowsByElements(batch, rows);
   if (!extra_condition_) return FilterRowsByOwnField(batch, rows);
-  extra_condition_->ambiguous_matches_.clear();
   const StringColumn members = batch.ReadExtraFields();
   PathValues values;
   RowSelection extra_rows;
@@ -121,9 +180,52 @@ void RowFilter::Condition::FilterRows(ColumnBatch& batch, RowSelection& rows) {
     return !has_extra_field;
   });
   if (!rows.empty()) FilterRowsByOwnField(batch, rows);
-  if (!extra_rows.empty()) extra_condition_->FilterRows(batch, extra_rows);
+  if (extra_rows.empty()) return;
+  extra_condition_->FilterRows(batch, extra_rows);
+  std::ranges::copy(extra_condition_->ambiguous_matches_, std::back_inserter(ambiguous_matches_));
+  std::ranges::stable_sort(ambiguous_matches_, {}, &AmbiguousMatch::row_index);
   const auto middle = rows.insert(rows.end(), extra_rows.begin(), extra_rows.end());
   std::inplace_merge(rows.begin(), middle, rows.end());
+}
+
+void RowFilter::Condition::FilterRowsByElements(ColumnBatch& batch, RowSelection& rows) {
+  RowColumns elements;
+  std::vector<uint16_t> element_rows;  // The row of each element.
+  RowSelection matching_rows;          // Those with an element that is not ambiguous.
+  const auto filter_elements = [&] {
+    RowSelection matches = elements.SelectAllRows();
+    std::vector<AmbiguousMatch> ambiguous_matches =
+        element_filter_->KeepPossibleMatches(elements, matches);
+    for (const uint16_t index : matches) {
+      if (std::ranges::binary_search(ambiguous_matches, index, {}, &AmbiguousMatch::row_index)) {
+        continue;
+      }
+      matching_rows.push_back(element_rows[index]);
+    }
+    for (AmbiguousMatch& match : ambiguous_matches) {
+      match.row_index = element_rows[match.row_index];
+      ambiguous_matches_.push_back(std::move(match));
+    }
+    elements.ClearRows();
+    element_rows.clear();
+  };
+  const StringColumn column = reader_.ReadCells(batch, rows);
+  for (const uint16_t row_index : rows) {
+    HasAcceptedValue(column.GetValue(row_index), [&](std::string_view cell) {
+      if (!cell.starts_with('{')) return false;
+      if (elements.IsFull()) filter_elements();
+      elements.AddRow({.extra_fields = GetJsonContents(cell)});
+      element_rows.push_back(row_index);
+      return false;
+    });
+  }
+  filter_elements();
+  std::erase_if(ambiguous_matches_, [&](const AmbiguousMatch& match) {
+    return std::ranges::binary_search(matching_rows, match.row_index);
+  });
+  KeepRows(rows, [&](uint16_t row_index) {
+    return std::ranges::binary_search(matching_rows, row_index) || IsAmbiguous(row_index);
+  });
 }
 
 void RowFilter::Condition::FilterRowsByOwnField(ColumnBatch& batch, RowSelection& rows) {
@@ -141,8 +243,7 @@ void RowFilter::Condition::FilterRowsByOwnField(ColumnBatch& batch, RowSelection
   if (const auto unconverted_rows = reader_.GetUnconvertedRows(); !unconverted_rows.empty()) {
     KeepRows(rows, [&](uint16_t row_index) {
       return std::ranges::binary_search(unconverted_rows, row_index)
-                 ? std::ranges::binary_search(ambiguous_matches_, row_index, {},
-                                              &RowCell::row_index)
+                 ? IsAmbiguous(row_index)
                  : AcceptsCell(column.GetValue(row_index));
     });
     return;
@@ -193,7 +294,7 @@ bool RowFilter::Condition::AcceptsFlexibleCell(RowCell value) {
 
 bool RowFilter::Condition::AcceptsAmbiguousTime(RowCell value) {
   if (IsAbsent(value.cell) || !IsWithinRange(value.cell, /*unordered_result=*/true)) return false;
-  ambiguous_matches_.push_back(value);
+  ambiguous_matches_.push_back({value.row_index, std::string(value.cell), this});
   return true;
 }
 
@@ -204,29 +305,24 @@ bool RowFilter::Condition::AcceptsLocalizedNumber(RowCell value) {
     if (GetKind() == FieldKind::kExtra) return AcceptsCell(*cell);
     return AcceptsCell(EncodeNumberCell(ConvertJsonCellToDouble(*cell)));
   });
-  if (is_accepted) ambiguous_matches_.push_back(value);
+  if (is_accepted) ambiguous_matches_.push_back({value.row_index, std::string(value.cell), this});
   return is_accepted;
 }
 
-Status RowFilter::Condition::CheckNotation(const RowSelection& rows) const {
-  for (const auto& [row_index, cell] : ambiguous_matches_) {
-    if (!std::binary_search(rows.begin(), rows.end(), row_index)) continue;
-    if (!has_number_) {
-      return MakeError(
-          StatusCode::kInvalidArgument,
-          "\"where\": field {} has the time {}, whose order with a bound depends on a "
-          "UTC offset that one of them lacks; write both as 2026-03-05T13:18:00+01:00 "
-          "or both as 2026-03-05T13:18:00, state the zone of a bound with timezone, or "
-          "exclude these events",
-          QuoteText(message_.field()), QuoteText(GetJsonContents(cell)));
-    }
+Status RowFilter::Condition::MakeNotationError(std::string_view cell) const {
+  if (!has_number_) {
     return MakeError(StatusCode::kInvalidArgument,
-                     "\"where\": field {} has the text {}, which may match as a number in "
-                     "another notation; store such numbers as 1250.5, match them as "
-                     "strings, or exclude these events",
+                     "\"where\": field {} has the time {}, whose order with a bound depends on a "
+                     "UTC offset that one of them lacks; write both as 2026-03-05T13:18:00+01:00 "
+                     "or both as 2026-03-05T13:18:00, state the zone of a bound with timezone, or "
+                     "exclude these events",
                      QuoteText(message_.field()), QuoteText(GetJsonContents(cell)));
   }
-  return extra_condition_ ? extra_condition_->CheckNotation(rows) : OkStatus();
+  return MakeError(StatusCode::kInvalidArgument,
+                   "\"where\": field {} has the text {}, which may match as a number in "
+                   "another notation; store such numbers as 1250.5, match them as "
+                   "strings, or exclude these events",
+                   QuoteText(message_.field()), QuoteText(GetJsonContents(cell)));
 }
 
 bool RowFilter::Condition::IsWithinRange(std::string_view cell, bool unordered_result) const {

@@ -19,6 +19,7 @@ void ToProto(const ScanKey& key, proto::ScanKey* output) {
 }
 
 ScanKey ScanOrder::ComputeKey(RowView row, uint64_t order_version) const {
+  if (is_by_shipment) return ComputeShipmentKey(row.GetShipmentId());
   const Fingerprint tie_breaker = row.ComputeTieBreaker();
   return {GetPosition(row.GetTime(), row.GetHash()),
           OrientOrderVersion(order_version),
@@ -26,7 +27,7 @@ ScanKey ScanOrder::ComputeKey(RowView row, uint64_t order_version) const {
 }
 
 RowPage::RowPage(const proto::ScanRequest& request)
-    : order_{request.is_descending()},
+    : order_{request.is_descending(), request.filter().has_latest()},
       max_row_count_(request.max_row_count()),
       max_byte_count_(request.max_byte_count()),
       tie_detector_(request.is_descending(), CursorTies::FromRequest(request)) {

@@ -31,9 +31,16 @@ struct ScanKey {
 ScanKey FromProto(const proto::ScanKey& key);
 void ToProto(const ScanKey& key, proto::ScanKey* output);
 
+inline ScanKey ComputeShipmentKey(std::string_view shipment_id) {
+  return {.position = {.hash = HashShipmentId(shipment_id)},
+          .tie_breaker = ComputeFingerprint(shipment_id)};
+}
+
 // Each Orient method is its own inverse.
 struct ScanOrder {
   bool is_descending = false;
+  // For one row of each shipment: its key depends only on the shipment, so no new event moves it.
+  bool is_by_shipment = false;
 
   template <std::integral Word>
   Word OrientWord(Word word) const {

@@ -116,6 +116,38 @@ Task<StatusOr<std::shared_ptr<const RowPage>>> QueryRouter::ReadPage(proto::Scan
   co_return page;
 }
 
+// The order is by hash, so the first shards may fill the page. Each round asks twice as many as the
+// one before, which bounds both the rounds and the share of unused replies.
+Task<StatusOr<std::shared_ptr<const RowPage>>> QueryRouter::ReadLatestPage(
+    proto::ScanRequest request, Duration timeout) {
+  const auto page = std::make_shared<RowPage>(request);
+  // The extra row shows whether more remain.
+  request.set_max_row_count(request.max_row_count() + 1);
+  FanOut fan_out(*this, kScanMethod, request, timeout, runtime_.random());
+  CO_RETURN_IF_ERROR(fan_out.AdmitQuery());
+  const std::vector<HashRange> ranges =
+      PartitionHashRange(*topology_, {.first = request.after().hash()});
+  for (size_t index = 0; index < ranges.size() && !page->IsTruncated();) {
+    for (const size_t end = std::min(2 * index + 1, ranges.size()); index < end; ++index) {
+      fan_out.AddCalls({ranges[index]});
+    }
+    std::optional<ScanKey> last_key;  // The lowest one that a shard's further rows follow.
+    while (true) {
+      CO_ASSIGN_OR_RETURN(auto reply, co_await fan_out.WaitForReply());
+      if (!reply) break;
+      CO_ASSIGN_OR_RETURN(const std::optional<ScanKey> key,
+                          co_await RunQueryJob(runtime_.workers, Lane::kQueryResult,
+                                               [page, response = std::move(reply->response)] {
+                                                 return MergeRows(response, *page);
+                                               }));
+      fan_out.SetResultSize(page->GetByteCount());
+      if (key) last_key = std::min(*key, last_key.value_or(*key));
+    }
+    if (last_key) page->TruncateAfter(*last_key);
+  }
+  co_return page;
+}
+
 StatusOr<Reservation> QueryRouter::ReserveMemory(size_t byte_count) {
   Reservation reservation;
   if (!reservation.TryGrow(memory_budget_, byte_count)) return MakeQueryMemoryError();

@@ -26,6 +26,9 @@ class QueryRouter {
   // More rows follow the page exactly if it is truncated.
   Task<StatusOr<std::shared_ptr<const RowPage>>> ReadPage(proto::ScanRequest request,
                                                           Duration timeout);
+  // The same for a request with Filter::latest.
+  Task<StatusOr<std::shared_ptr<const RowPage>>> ReadLatestPage(proto::ScanRequest request,
+                                                                Duration timeout);
   // For a result that waits for another query.
   StatusOr<Reservation> ReserveMemory(size_t byte_count);
 

@@ -56,7 +56,10 @@ def test_groups_are_sorted_and_large_integers_keep_their_digits(api, customer):
 
 def test_unknown_member_lists_the_accepted_ones(api):
     message = api.run_query("/v1/query", {"filter": {}}).parse_error(400)["message"]
-    assert 'unknown parameter "filter"; accepted: where, group_by, aggregates, token' in message
+    assert (
+        'unknown parameter "filter"; accepted: where, latest_where, group_by, aggregates, token'
+        in message
+    )
 
 
 def test_group_limits_are_refusals(api, customer):

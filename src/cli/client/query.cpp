@@ -22,15 +22,19 @@ std::string FormatJsonStrings(const std::vector<std::string>& texts) {
 
 StatusOr<HttpRequest> MakeRequest(const QueryOptions& options) {
   ASSIGN_OR_RETURN(const std::string where, FormatWhereJson(options.conditions));
+  ASSIGN_OR_RETURN(const std::string latest_where,
+                   FormatWhereJson(options.latest_conditions, "--latest-where"));
+  const std::string latest_members =
+      options.is_latest ? fmt::format(R"(,"source":"latest","latest_where":{})", latest_where) : "";
   return HttpRequest{
       .method = "POST",
       .target = AddQueryParameters(
           AddReadParameters("/v1/query", options.read),
           {{"order", options.order}, {"timeout_ms", fmt::to_string(options.query_timeout / 1ms)}}),
       .content_type = std::string(kJsonMediaType),
-      .body = fmt::format(R"({{"where":{},"group_by":{},"aggregates":{}}})", where,
+      .body = fmt::format(R"({{"where":{},"group_by":{},"aggregates":{}{}}})", where,
                           FormatJsonStrings(options.group_keys),
-                          FormatJsonStrings(options.aggregates))};
+                          FormatJsonStrings(options.aggregates), latest_members)};
 }
 
 // Each of fields must be one of columns or a path within it. Any other would be printed as absent.

@@ -15,6 +15,8 @@ struct QueryOptions {
   ReadParameters read;
   RecordOptions output;
   std::vector<std::string> conditions;
+  bool is_latest = false;
+  std::vector<std::string> latest_conditions;
   std::vector<std::string> group_keys;
   std::vector<std::string> aggregates;
   std::string order;

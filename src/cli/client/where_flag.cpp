@@ -20,7 +20,7 @@ struct Operator {
 };
 // A symbol precedes its prefixes.
 constexpr auto kOperators = std::to_array<Operator>(
-    {{">=", "gte"}, {"<=", "lte"}, {">", "gt"}, {"<", "lt"}, {"==", ""}, {"=", ""}});
+    {{">=", "gte"}, {"<=", "lte"}, {">", "gt"}, {"<", "lt"}, {"!=", ""}, {"==", ""}, {"=", ""}});
 // Each would otherwise be a valid condition on a value that starts with its second character.
 constexpr auto kMistypedOperators = std::to_array<std::string_view>({"<>", "=>", "=<"});
 
@@ -28,6 +28,7 @@ constexpr auto kMistypedOperators = std::to_array<std::string_view>({"<>", "=>",
 struct FieldCondition {
   std::vector<std::string> values;
   std::vector<std::string> bounds;
+  bool is_negated = false;
 };
 
 std::string_view TrimSpaces(std::string_view text) {
@@ -125,7 +126,8 @@ Status AddCondition(std::string_view text, std::map<std::string, FieldCondition>
   if (match == kOperators.end() ||
       std::ranges::count(kMistypedOperators, text.substr(index, 2)) > 0) {
     return absl::InvalidArgumentError(
-        "expected FIELD=VALUE, FIELD>=BOUND, FIELD>BOUND, FIELD<BOUND or FIELD<=BOUND");
+        "expected FIELD=VALUE, FIELD!=VALUE, FIELD>=BOUND, FIELD>BOUND, FIELD<BOUND or "
+        "FIELD<=BOUND");
   }
   ASSIGN_OR_RETURN(const Field field, Field::FromName(TrimSpaces(text.substr(0, index)),
                                                       proto::FIELD_MATCHING_LITERAL));
@@ -143,6 +145,7 @@ Status AddCondition(std::string_view text, std::map<std::string, FieldCondition>
       return absl::InvalidArgumentError(
           "the field already has values; write FIELD=A,B to match any of several");
     }
+    condition.is_negated = match->symbol == "!=";
     for (const std::string& value : values) AddValue(field.kind, value, condition.values);
   } else if (field.kind == FieldKind::kExtra &&
              IsMisspelledNumber(fmt::to_string(fmt::join(values, ",")))) {
@@ -163,27 +166,29 @@ Status AddCondition(std::string_view text, std::map<std::string, FieldCondition>
 
 }  // namespace
 
-StatusOr<std::string> FormatWhereJson(std::span<const std::string> conditions) {
+StatusOr<std::string> FormatWhereJson(std::span<const std::string> conditions,
+                                      std::string_view flag_name) {
   std::map<std::string, FieldCondition> fields;
   for (const std::string& text : conditions) {
-    const std::string context = "--where " + QuoteText(text);
+    const std::string context = fmt::format("{} {}", flag_name, QuoteText(text));
     if (!TrimSpaces(text).starts_with('{')) {
       RETURN_IF_ERROR(AddContext(AddCondition(text, fields), context));
     } else if (conditions.size() == 1 && nlohmann::json::accept(text)) {
       return text;
     } else {
       return MakeError(StatusCode::kInvalidArgument,
-                       "{}: a JSON condition must be one valid object, and the only --where",
-                       context);
+                       "{}: a JSON condition must be one valid object, and the only {}", context,
+                       flag_name);
     }
   }
   std::vector<std::string> members;
   members.reserve(fields.size());
   for (const auto& [quoted_name, condition] : fields) {
-    members.push_back(
-        condition.bounds.empty()
-            ? fmt::format("{}:[{}]", quoted_name, fmt::join(condition.values, ","))
-            : fmt::format("{}:{{{}}}", quoted_name, fmt::join(condition.bounds, ",")));
+    std::string json = condition.bounds.empty()
+                           ? fmt::format("[{}]", fmt::join(condition.values, ","))
+                           : fmt::format("{{{}}}", fmt::join(condition.bounds, ","));
+    if (condition.is_negated) json = fmt::format(R"({{"ne":{}}})", json);
+    members.push_back(fmt::format("{}:{}", quoted_name, json));
   }
   return fmt::format("{{{}}}", fmt::join(members, ","));
 }

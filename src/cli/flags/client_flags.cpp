@@ -140,10 +140,18 @@ void AddQueryCommand(CommandSet& commands) {
   CLI::App& command = AddClientCommand(
       commands, "query", "Show the matching events, or aggregates of them", options, RunQuery);
   command
-      .add_option("--where", options.conditions,
-                  "FIELD=VALUE[,VALUE...], FIELD= (absent), FIELD>=BOUND (also >, <, <=), "
-                  "or a JSON object; repeatable")
+      .add_option(
+          "--where", options.conditions,
+          "FIELD=VALUE[,VALUE...], FIELD= (absent), FIELD!=VALUE, FIELD>=BOUND (also >, <, <=), "
+          "or a JSON object; repeatable")
       ->allow_extra_args(false);
+  CLI::Option* const latest = command.add_flag("--latest", options.is_latest,
+                                               "Use only the last selected event of each shipment");
+  command
+      .add_option("--latest-where", options.latest_conditions,
+                  "As --where, for that last event; repeatable")
+      ->allow_extra_args(false)
+      ->needs(latest);
   CLI::Option* const group_by =
       AddListFlag(command, "--group-by", options.group_keys,
                   "Field names, or minute, hour, day, week, month or year");
@@ -169,6 +177,7 @@ void AddQueryCommand(CommandSet& commands) {
   command.footer(
       "Examples:\n"
       "  waybill query --where status=delivered,lost --where 'weight_kg>=20' --order desc\n"
+      "  waybill query --latest --where customer_id=C1 --latest-where 'status!=delivered'\n"
       "  waybill query --group-by status,hour --aggregates count,avg:weight_kg --csv");
 }
 

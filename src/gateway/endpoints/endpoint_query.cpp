@@ -1,4 +1,5 @@
 // POST /v1/query: filtered scans and aggregates.
+#include "common/integer_text.h"
 #include "event/event_renderer.h"
 #include "gateway/cursor.h"
 #include "gateway/endpoints.h"
@@ -21,8 +22,40 @@ Request MakeRequest(const QueryBody& body) {
   return request;
 }
 
-StatusOr<proto::ScanRequest> MakeScanRequest(const EndpointCall& call, const QueryBody& body) {
+// The cursor of a scan over latest events starts with this letter and the default "to" of the first
+// page, in kHorizonSize hexadecimal digits.
+constexpr char kLatestCursorLetter = 'l';
+constexpr size_t kHorizonSize = 16;
+
+Status MakeCursorError(std::string_view cursor) {
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "cursor {} is not a next_cursor of a query with this source; start again without a cursor",
+      QuoteText(cursor));
+}
+
+// Returns the "to" that a query over latest events has besides its parameter.
+Task<StatusOr<int64_t>> ChooseHorizonUs(EndpointCall& call) {
+  if (const std::string* const cursor = call.parameters.FindValue("cursor")) {
+    const auto horizon_us =
+        cursor->starts_with(kLatestCursorLetter)
+            ? ParseInteger<uint64_t>(std::string_view(*cursor).substr(1, kHorizonSize), 16)
+            : std::nullopt;
+    if (!horizon_us || int64_t(*horizon_us) <= 0) co_return MakeCursorError(*cursor);
+    co_return int64_t(*horizon_us);
+  }
+  if (call.parameters.FindValue("to") != nullptr) co_return INT64_MAX;
+  co_return co_await WaitForLatestHorizonUs(call.router);
+}
+
+StatusOr<proto::ScanRequest> MakeScanRequest(const EndpointCall& call, const QueryBody& body,
+                                             std::string_view prefix) {
   const Parameters& parameters = call.parameters;
+  if (body.filter.has_latest() && parameters.FindValue("order") != nullptr) {
+    return absl::InvalidArgumentError(
+        R"(parameter "order" does not apply to "source": "latest", which is ordered by the )"
+        "hash of shipment_id");
+  }
   auto request = MakeRequest<proto::ScanRequest>(body);
   ASSIGN_OR_RETURN(const bool is_descending, parameters.GetChoice("order", {"asc", "desc"}));
   request.set_is_descending(is_descending);
@@ -33,12 +66,7 @@ StatusOr<proto::ScanRequest> MakeScanRequest(const EndpointCall& call, const Que
     std::string_view position = *cursor;
     ASSIGN_OR_RETURN(const LogIndex version, ConsumeCursorToken(position, call.cluster_id));
     ConsumeCursorTies(position, request);
-    const std::string_view prefix = GetCursorPrefix(body.filter.matching());
-    if (!position.starts_with(prefix)) {
-      return MakeError(StatusCode::kInvalidArgument,
-                       "cursor {} is not a next_cursor of a query; start again without a cursor",
-                       QuoteText(*cursor));
-    }
+    if (!position.starts_with(prefix)) return MakeCursorError(*cursor);
     position.remove_prefix(prefix.size());
     ASSIGN_OR_RETURN(const ScanKey after, ParseScanCursor(position, is_descending));
     ToProto(after, request.mutable_after());
@@ -78,8 +106,15 @@ StatusOr<std::string> RenderPage(const RowPage& page, std::string_view cursor_pr
   return json;
 }
 
-EndpointResult AnswerQuery(EndpointCall& call, const QueryBody& body, Duration timeout) {
+EndpointResult AnswerQuery(EndpointCall& call, QueryBody body, Duration timeout) {
   QueryRouter& queries = call.router.GetQueryRouter();
+  const bool is_latest = body.filter.has_latest();
+  std::string cursor_prefix(GetCursorPrefix(body.filter.matching()));
+  if (is_latest) {
+    CO_ASSIGN_OR_RETURN(const int64_t horizon_us, co_await ChooseHorizonUs(call));
+    IntersectTimeRange({.last = horizon_us - 1}, body.options);
+    cursor_prefix = fmt::format("{}{:0{}x}", kLatestCursorLetter, horizon_us, kHorizonSize);
+  }
   ServerResponse response;
   if (body.grouping) {
     CO_ASSIGN_OR_RETURN(auto request, MakeAggregateRequest(call.parameters, body));
@@ -95,14 +130,15 @@ EndpointResult AnswerQuery(EndpointCall& call, const QueryBody& body, Duration t
       CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, timeout));
     }
   } else {
-    CO_ASSIGN_OR_RETURN(auto request, MakeScanRequest(call, body));
-    CO_ASSIGN_OR_RETURN(const auto page, co_await queries.ReadPage(request, timeout));
+    CO_ASSIGN_OR_RETURN(auto request, MakeScanRequest(call, body, cursor_prefix));
+    const auto read_page = is_latest ? &QueryRouter::ReadLatestPage : &QueryRouter::ReadPage;
+    CO_ASSIGN_OR_RETURN(const auto page, co_await (queries.*read_page)(request, timeout));
     if (page->GetRows().empty() && call.parameters.FindValue("cursor") == nullptr) {
       CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, timeout));
     }
-    const bool should_count_ties =
-        page->IsTruncated() && call.router.GetTopology()->HasFeature(kOrderStampFeature);
-    auto render_page = [page, prefix = GetCursorPrefix(body.filter.matching()),
+    const bool should_count_ties = page->IsTruncated() && !is_latest &&
+                                   call.router.GetTopology()->HasFeature(kOrderStampFeature);
+    auto render_page = [page, prefix = std::move(cursor_prefix),
                         suffix =
                             (should_count_ties ? FormatCursorTies(page->SummarizeLastTies()) : "") +
                             MakeCursorSuffix(call, page->GetManifestVersion())] {
@@ -122,7 +158,7 @@ Task<> StoreResponse(EndpointResult task, Future<StatusOr<ServerResponse>> respo
 }  // namespace
 
 EndpointResult QueryEvents(EndpointCall& call) {
-  CO_ASSIGN_OR_RETURN(const QueryBody body, ReadQueryBody(call));
+  CO_ASSIGN_OR_RETURN(QueryBody body, ReadQueryBody(call));
   CO_ASSIGN_OR_RETURN(const auto timeout_ms,
                       call.parameters.GetInteger("timeout_ms", 1, kMaxQueryTimeout.count()));
   const std::chrono::milliseconds timeout(timeout_ms.value_or(kDefaultQueryTimeout.count()));
@@ -131,7 +167,7 @@ EndpointResult QueryEvents(EndpointCall& call) {
   const TimePoint deadline = clock.GetTime() + timeout;
   const Future<StatusOr<ServerResponse>> response;
   TaskScope scope;
-  scope.Spawn(StoreResponse(AnswerQuery(call, body, timeout), response));
+  scope.Spawn(StoreResponse(AnswerQuery(call, std::move(body), timeout), response));
   if (!co_await response.WaitUntil(clock, deadline)) co_return MakeQueryTimeoutError(timeout);
   co_return co_await response.TakeValue();
 }

@@ -17,8 +17,6 @@ namespace {
 constexpr uint32_t kDefaultTimelineLimit = 1'000;
 constexpr uint32_t kMaxTimelineLimit = 10'000;
 constexpr int kMaxLatestIdCount = 1'000;
-// By default, latest ignores events that are dated further ahead than this.
-constexpr std::chrono::microseconds kLatestHorizon = 5min;
 
 Status LoadTimelineRequest(const EndpointCall& call, proto::TimelineRequest& request) {
   ASSIGN_OR_RETURN(*request.mutable_shipment_id(),
@@ -146,10 +144,7 @@ EndpointResult ReadLatestEvents(EndpointCall& call) {
   proto::LatestRequest request;
   CO_RETURN_IF_ERROR(LoadReadOptions(call, *request.mutable_options()));
   if (!request.options().has_time_range()) {
-    const StatusOr<int64_t> now_us =
-        co_await call.router.GetClusterClock().WaitForTimeUs(ClockEvidence::kUndisputed);
-    if (!now_us.ok()) co_return AddContext(now_us.status(), R"(cannot choose the default "to")");
-    const int64_t to_us = *now_us + kLatestHorizon.count();
+    CO_ASSIGN_OR_RETURN(const int64_t to_us, co_await WaitForLatestHorizonUs(call.router));
     ToProto(TimeRange{.last = to_us - 1}, request.mutable_options()->mutable_time_range());
   }
   for (const auto& [shipment_id, row] : shipments) request.add_shipment_ids(shipment_id);

@@ -254,6 +254,8 @@ def get_column(name):
 
 
 def build_field_condition(name, condition, parameters):
+    if isinstance(condition, dict) and "ne" in condition:
+        return f"({build_field_condition(name, condition['ne'], parameters)}) IS NOT TRUE"
     if name not in EXTRA_NAMES:
         return build_condition(name, condition, parameters)
     return (
@@ -265,7 +267,17 @@ def build_field_condition(name, condition, parameters):
 def build_where_clause(query, parameters):
     time_range = {"gte": query.get("from", ""), "lt": query["to"]}
     conditions = [("event_time", time_range), *query.get("where", {}).items()]
-    return " AND ".join(build_field_condition(*condition, parameters) for condition in conditions)
+    terms = [build_field_condition(*condition, parameters) for condition in conditions]
+    if query.get("source") != "latest":
+        return " AND ".join(terms)
+    # The rowid is the commit order.
+    latest_term = (
+        "rowid IN (SELECT first_value(rowid) OVER (PARTITION BY shipment_id "
+        f"ORDER BY event_time DESC, rowid DESC) FROM events WHERE {' AND '.join(terms)})"
+    )
+    conditions = query.get("latest_where", {}).items()
+    terms = [build_field_condition(*condition, parameters) for condition in conditions]
+    return " AND ".join([latest_term, *terms])
 
 
 def build_aggregate(name):
@@ -363,6 +375,7 @@ class QueryModel:
             parameters,
         ).fetchall()
         rows = [(event["event_time"], event["event_id"]) for event in events]
-        assert [row[0] for row in rows] == [row[0] for row in expected_rows], query
+        if query.get("source") != "latest":
+            assert [row[0] for row in rows] == [row[0] for row in expected_rows], query
         assert sorted(rows) == sorted(expected_rows), query
         assert events == [self.events_by_id[event_id] for _, event_id in rows], query

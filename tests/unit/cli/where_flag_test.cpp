@@ -23,6 +23,13 @@ TEST(WhereFlagTest, CombinesValuesAndBounds) {
   EXPECT_EQ(FormatWhereJson(Flags{R"({"x":[1]})"}).value(), R"({"x":[1]})");
 }
 
+TEST(WhereFlagTest, NegatesAListOfValues) {
+  EXPECT_EQ(FormatWhereJson(Flags{"status != lost,", "x!=7"}).value(),
+            R"({"status":{"ne":["lost",null]},"x":{"ne":["7",7]}})");
+  EXPECT_FALSE(FormatWhereJson(Flags{"x!=7", "x>1"}).ok());
+  EXPECT_FALSE(FormatWhereJson(Flags{"x=1", "x!=7"}).ok());
+}
+
 TEST(WhereFlagTest, SendsAnIdWithAHugeExponentOnlyAsAString) {
   EXPECT_EQ(FormatWhereJson(Flags{"ref=53e1234567890"}).value(), R"({"ref":["53e1234567890"]})");
 }
@@ -65,7 +72,7 @@ TEST(WhereFlagTest, IgnoresWhiteSpaceAroundAnOperatorAndAfterAComma) {
 
 TEST(WhereFlagTest, RefusesWhatItCannotExpress) {
   for (const Flags& flags :
-       {Flags{"status"}, Flags{"status!=lost"}, Flags{"status<>lost"}, Flags{"=1"}, Flags{"x=>5"},
+       {Flags{"status"}, Flags{"status!lost"}, Flags{"status<>lost"}, Flags{"=1"}, Flags{"x=>5"},
         Flags{"x=<5"}, Flags{"x=1", "x=2"}, Flags{"x>=.5"}, Flags{"x>0,5"}, Flags{"x=1", "x>0"},
         Flags{"{}", "x=1"}, Flags{R"({},"limit":1)"}}) {
     EXPECT_EQ(FormatWhereJson(flags).status().code(), StatusCode::kInvalidArgument) << flags[0];
