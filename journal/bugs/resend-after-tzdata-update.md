@@ -17,8 +17,11 @@ Found by an independent model tester.
 - **Cost.** One log record for each zone and hour of a live feed, for which that batch waits. After a late update, new events
   of the recorded times are refused too, those of a live feed for up to an hour. Beyond 2,048 periods the most distant
   ones are dropped, since a refusal would let one bad file stop every feed. Changes of rules after 2200 are not noticed.
-- **Still open.** Cluster versions 1 and 2 have left no record, and the proof above shows that the rows cannot replace
-  it. Nor has a backup whose descriptor is lost. Assuming that every zone was in use would refuse times that were never sent.
+- **Times without a record.** Cluster versions 1 and 2 have left none, and the rows cannot give the exact answer. They do allow a refusal.
+  The finalize of version 4, and a restore of an earlier backup, add the stored times to the record under the zone `Etc/Unknown`. For a local time near
+  those, the gateway asks the shards for copies of the row that are shifted by 30 or 60 minutes or by another offset of the zone. A copy without a clock
+  order version makes the time invalid, unless the row itself is stored. Nothing shows whether release 3 or an older one stored a row, so both count.
+  It costs one strong read of about six rows for each, and nothing for times with an offset or in a new cluster. It also refuses the first event
+  after the finalize of an hourly series whose events differ only in their time. A timeline lookup for each row would have cost 15 times the write.
 - **Tests.** `test_local_time_is_stored_once_across_a_tzdata_update`, `test_restored_local_time_is_stored_once`,
-  `test_concurrent_batches_each_record_their_local_times`,
-  `UsedOffsetsTest`. Expected to fail: `test_local_time_of_an_older_version_is_stored_once_across_a_tzdata_update`.
+  `test_concurrent_batches_each_record_their_local_times`, `test_unrecorded_local_times.py`, `UsedOffsetsTest`.

@@ -10,6 +10,7 @@
 #include "backup/range_backup.h"
 #include "backup/range_restore.h"
 #include "common/log.h"
+#include "manifest/used_offsets.h"
 
 namespace waybill {
 namespace {
@@ -83,6 +84,7 @@ Task<StatusOr<proto::BackupDescriptor>> MakeDescriptor(const BackupTaskContext& 
       topology.has_used_offsets()) {
     *descriptor.mutable_used_offsets() = topology.used_offsets();
   }
+  descriptor.set_has_complete_offsets(context.node.topology->HasFeature(kUnrecordedTimesFeature));
   descriptor.set_finish_time_us(context.node.runtime.clock.GetWallTimeUs());
   co_return descriptor;
 }
@@ -142,8 +144,8 @@ Task<Status> RunRestoreTask(const BackupTaskContext& context,
   if (!backup.ok() || request.kind() == proto::BACKUP_TASK_KIND_CHECK_DESCRIPTOR) {
     co_return AddMountHint(backup.status());
   }
-  CO_RETURN_IF_ERROR(co_await ImportUsedOffsets(context, backup->descriptor.used_offsets(),
-                                                request.allows_other_tzdata()));
+  CO_RETURN_IF_ERROR(
+      co_await ImportUsedOffsets(context, backup->descriptor, request.allows_other_tzdata()));
   co_return co_await RestoreRange(context, *std::move(backup), request);
 }
 

@@ -92,11 +92,33 @@ Task<Status> AddUsedOffsets(NodeContext& node, proto::UsedOffsetsChange change) 
   co_return (co_await coordinators.Call(kAddUsedOffsetsMethod, std::move(request))).status();
 }
 
+// Covers all times if a manifest is unreadable, which fails only the restore of its own range.
+Task<TimeRange> ReadStoredTimes(const BackupTaskContext& context,
+                                const proto::BackupDescriptor& descriptor) {
+  TimeRange times = TimeRange::MakeEmpty();
+  for (const proto::BackupManifestReference& reference : descriptor.manifests()) {
+    const auto manifest = co_await context.worker.RunJob(
+        [directory = context.directory, name = context.name, reference] {
+          return directory.ReadManifest(name, reference);
+        });
+    if (!manifest.ok()) co_return TimeRange();
+    for (const auto& entry : manifest->entries()) times.Include(FromProto(entry.time_range()));
+  }
+  co_return times;
+}
+
 }  // namespace
 
-Task<Status> ImportUsedOffsets(const BackupTaskContext& context, proto::UsedOffsets backup_offsets,
+Task<Status> ImportUsedOffsets(const BackupTaskContext& context,
+                               const proto::BackupDescriptor& descriptor,
                                bool allows_other_tzdata) {
   Clock& clock = context.node.runtime.clock;
+  proto::UsedOffsets backup_offsets = descriptor.used_offsets();
+  // Otherwise the finalize adds the period.
+  if (!descriptor.has_complete_offsets() &&
+      context.node.topology->HasFeature(kUnrecordedTimesFeature)) {
+    AppendUnrecordedTimes(co_await ReadStoredTimes(context, descriptor), backup_offsets);
+  }
   proto::UsedOffsetsChange change;
   MergeUsedOffsets(UnpackUsedOffsets(std::move(backup_offsets)), *change.mutable_added());
   change.set_current_time_us(clock.GetWallTimeUs());

@@ -9,7 +9,7 @@ namespace waybill {
 // manifest/used_offsets.h. Without allows_other_tzdata, it fails and adds nothing if that would
 // give a local time a second offset: a row does not show whether it is the other's copy or another
 // event.
-Task<Status> ImportUsedOffsets(const BackupTaskContext& context, proto::UsedOffsets backup_offsets,
-                               bool allows_other_tzdata);
+Task<Status> ImportUsedOffsets(const BackupTaskContext& context,
+                               const proto::BackupDescriptor& descriptor, bool allows_other_tzdata);
 
 }  // namespace waybill

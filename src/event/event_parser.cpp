@@ -239,7 +239,7 @@ Status EventParser::SetEventTime(std::string_view text) {
   if (std::ranges::any_of(changed_times_, has_time) && !ParseTimestamp(text).ok()) [[unlikely]] {
     return MakeError(
         StatusCode::kInvalidArgument,
-        "{} had another UTC offset in timezone {} before a tzdata update, so the "
+        "{} may have had another UTC offset in timezone {} before a tzdata update, so the "
         "event may be stored already with another time; append the offset that applies",
         QuoteText(text), time_zone_->name());
   }

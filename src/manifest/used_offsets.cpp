@@ -166,6 +166,13 @@ void AppendUsedOffsets(const std::string& zone_name, const proto::ZoneOffsets& t
   }
 }
 
+void AppendUnrecordedTimes(TimeRange times, proto::UsedOffsets& used) {
+  if (times.IsEmpty()) return;
+  Period& period = *used.add_periods();
+  period.mutable_time_zone()->assign(kUnrecordedZoneName);
+  ToProto(times.Intersect(kValidTimes), period.mutable_times());
+}
+
 void MergeUsedOffsets(const proto::UsedOffsets& source, proto::UsedOffsets& target) {
   const bool is_packed = source.packed_periods_size() + target.packed_periods_size() > 0;
   target.mutable_periods()->MergeFrom(source.periods());

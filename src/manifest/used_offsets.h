@@ -22,6 +22,11 @@ namespace waybill {
 inline constexpr Feature kPackedOffsetsFeature{"packing the offsets of local times", 4};
 inline constexpr Feature kOffsetImportFeature{"a restore with allow_other_tzdata", 4};
 
+// The zone of the periods in which a release before 4 has stored events. Release 3 cannot tell
+// which of them releases 1 and 2 have stored without a record. tzdata reserves the name.
+inline constexpr std::string_view kUnrecordedZoneName = "Etc/Unknown";
+inline constexpr Feature kUnrecordedTimesFeature{"the times without recorded offsets", 4};
+
 // A record with more periods is packed, which takes about 8 bytes for each.
 inline constexpr int kMaxUnpackedPeriodCount = 2048;
 // Each change logs the whole record. The difference is kept for live feeds and restores.
@@ -36,6 +41,9 @@ TimeRange ShiftTimes(TimeRange times, int64_t seconds);
 // Appends the offsets that table has for times. Call MergeUsedOffsets to restore the order.
 void AppendUsedOffsets(const std::string& zone_name, const proto::ZoneOffsets& table,
                        TimeRange times, proto::UsedOffsets& used);
+
+// Appends a period of kUnrecordedZoneName, unless times is empty.
+void AppendUnrecordedTimes(TimeRange times, proto::UsedOffsets& used);
 
 // target becomes the union, in order, and keeps its version. It is packed if either one was.
 void MergeUsedOffsets(const proto::UsedOffsets& source, proto::UsedOffsets& target);

@@ -9,6 +9,7 @@
 #include "common/hash.h"
 #include "event/zone_loader.h"
 #include "manifest/used_offsets.h"
+#include "router/shifted_rows.h"
 
 namespace waybill {
 namespace {
@@ -18,6 +19,7 @@ constexpr Duration kMaxCoalescingDelay = 50ms;
 constexpr Duration kRefreshInterval = 20ms;
 constexpr int64_t kMicrosecondsPerHour = kMicrosecondsPerDay / 24;
 constexpr int64_t kMicrosecondsPerYear = 365 * kMicrosecondsPerDay;
+constexpr int64_t kMaxOffsetChangeUs = 26 * kMicrosecondsPerHour;  // From -12:00 to +14:00.
 
 // Widens times to whole periods, one of which starts at phase_us.
 TimeRange RoundOutward(TimeRange times, int64_t period_us, int64_t phase_us = 0) {
@@ -79,6 +81,29 @@ Task<std::vector<TimeRange>> OffsetRecorder::FetchChangedTimes(absl::TimeZone ti
     std::erase_if(changed_times, [&](TimeRange changed) { return changed.Overlaps(disputed); });
   }
   co_return changed_times;
+}
+
+std::vector<TimeRange> OffsetRecorder::ListUnrecordedTimes() {
+  std::vector<TimeRange> times;
+  if (!topology_.GetTopology()->HasFeature(kUnrecordedTimesFeature)) return times;
+  for (const auto& period : GetRecord().periods()) {
+    if (period.time_zone() == kUnrecordedZoneName) times.push_back(FromProto(period.times()));
+  }
+  return times;
+}
+
+Task<StatusOr<TimeCover>> OffsetRecorder::FindUnrecordedChanges(absl::TimeZone time_zone,
+                                                                std::string_view rows,
+                                                                const TimeCover& local_times) {
+  std::vector<TimeRange> unrecorded_times = ListUnrecordedTimes();
+  std::erase_if(unrecorded_times, [&](TimeRange times) {
+    return !local_times.Overlaps(
+        {times.first - kMaxOffsetChangeUs, times.last + kMaxOffsetChangeUs});
+  });
+  if (time_zone == absl::UTCTimeZone() || unrecorded_times.empty()) co_return TimeCover();
+  co_return co_await FindShiftedRows(
+      reader_, topology_.GetTopology(),
+      {time_zone, verifier_.GetLocalOffsets(time_zone), std::move(unrecorded_times), rows});
 }
 
 Task<Status> OffsetRecorder::RecordTimes(absl::TimeZone time_zone, const TimeCover& times,

@@ -61,7 +61,7 @@ Router::Router(Runtime& runtime, RpcClient& rpc, CoordinatorClient& coordinators
       reader_(runtime, rpc, topology),
       queries_(runtime, rpc, topology_, reader_, writer_),
       zone_verifier_(runtime, rpc, topology_),
-      offset_recorder_(runtime.clock, coordinators, topology, zone_verifier_),
+      offset_recorder_(runtime.clock, coordinators, topology, zone_verifier_, reader_),
       latest_budget_(kMaxLatestResponseBytes, kSmallLatestResponseBytes,
                      kSmallLatestAllowanceBytes) {}
 

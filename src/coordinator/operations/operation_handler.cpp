@@ -6,6 +6,7 @@
 #include "coordinator/operations/admission.h"
 #include "coordinator/operations/operation_queries.h"
 #include "manifest/api_keys.h"
+#include "manifest/used_offsets.h"
 
 namespace waybill {
 namespace {
@@ -14,6 +15,21 @@ constexpr int kMaxAttemptCount = 8;
 constexpr Duration kSubmissionQueueTimeout = 500ms;
 constexpr Duration kSettingsPropagationTimeout = 500ms;  // Over two heartbeats.
 constexpr Duration kPropagationPollInterval = 20ms;
+
+proto::UsedOffsetsChange MarkStoredTimesAsUnrecorded(const ClusterState& state, int64_t now_us) {
+  TimeRange times = TimeRange::MakeEmpty();
+  for (const proto::Shard& shard : state.GetTopology()->GetMessage().shards()) {
+    const Manifest& manifest = state.FindShard(shard.id())->GetManifest();
+    for (const auto& [id, entry] : manifest.GetEntries()) times.Include(entry.part.time_range);
+    for (const ManifestEntry& loss : manifest.GetLosses()) times.Include(loss.part.time_range);
+  }
+  // Before the finalize, a full record drops the periods that are far from the present.
+  if (!times.IsEmpty()) times.Include(now_us);
+  proto::UsedOffsetsChange change;
+  change.set_current_time_us(now_us);
+  AppendUnrecordedTimes(times, *change.mutable_added());
+  return change;
+}
 
 bool NeedsWitness(const proto::SubmitOperationRequest& request) { return !request.is_dry_run(); }
 bool NeedsWitness(const proto::CancelOperationRequest&) { return true; }
@@ -176,6 +192,11 @@ Task<StatusOr<proto::AddUsedOffsetsResponse>> OperationHandler::AddUsedOffsets(
 Task<StatusOr<proto::FinalizeUpgradeResponse>> OperationHandler::FinalizeUpgrade(
     const proto::FinalizeUpgradeRequest& request) {
   if (request.cluster_version() > state_.GetTopology()->GetMessage().cluster_version()) {
+    if (!state_.GetTopology()->HasFeature(kUnrecordedTimesFeature) &&
+        CheckFinalize(state_.GetTopology()->GetMessage(), request.cluster_version()).ok()) {
+      const auto change = MarkStoredTimesAsUnrecorded(state_, runtime_.clock.GetWallTimeUs());
+      CO_RETURN_IF_ERROR(co_await topology_changer_.AddUsedOffsets(change));
+    }
     proto::TopologyCommand command;
     command.set_cluster_version(request.cluster_version());
     CO_RETURN_IF_ERROR((co_await topology_changer_.SubmitCommand(std::move(command))).status());

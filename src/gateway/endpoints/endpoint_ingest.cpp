@@ -119,6 +119,23 @@ Task<StatusOr<ParsedBatch>> ParseBody(EndpointCall& call, std::string body, Batc
       call, std::make_shared<ParseJob>(std::move(body), options, std::move(reservation)));
 }
 
+// Also treats the local times as invalid that may repeat events of releases 1 and 2.
+Task<StatusOr<ParsedBatch>> ParseNewEvents(EndpointCall& call, std::string body,
+                                           BatchOptions options,
+                                           std::shared_ptr<Reservation> reservation) {
+  OffsetRecorder& recorder = call.router.GetOffsetRecorder();
+  if (options.time_zone && recorder.HasUnrecordedTimes()) {
+    CO_ASSIGN_OR_RETURN(ParsedBatch batch, co_await ParseBody(call, body, options, reservation));
+    CO_RETURN_IF_ERROR(ReserveBatchMemory(*reservation, batch.GetMemorySize() + body.size()));
+    CO_ASSIGN_OR_RETURN(
+        const TimeCover times,
+        co_await recorder.FindUnrecordedChanges(*options.time_zone, batch.rows, batch.local_times));
+    if (times.IsEmpty()) co_return batch;
+    std::ranges::copy(times.GetRanges(), std::back_inserter(options.changed_times));
+  }
+  co_return co_await ParseBody(call, std::move(body), std::move(options), std::move(reservation));
+}
+
 // Covers the body, so that another batch with the same key finds no receipt.
 Task<std::optional<uint64_t>> ComputeRequestDigest(WorkerPool& workers, ServerRequest& request) {
   if (request.idempotency_key.empty()) co_return std::nullopt;
@@ -189,7 +206,7 @@ EndpointResult IngestEvents(EndpointCall& call) {
       co_await ComputeRequestDigest(call.runtime.workers, call.request);
   const auto reservation = std::make_shared<Reservation>(std::move(call.request.body_reservation));
   StatusOr<ParsedBatch> batch =
-      co_await ParseBody(call, std::move(call.request.body), options, reservation);
+      co_await ParseNewEvents(call, std::move(call.request.body), options, reservation);
   if (!batch.ok()) co_return batch.status();
   CO_RETURN_IF_ERROR(ReserveBatchMemory(*reservation, batch->GetMemorySize()));
   if (options.time_zone && !batch->local_times.IsEmpty()) {
