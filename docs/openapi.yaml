@@ -243,6 +243,7 @@ paths:
         - $ref: "#/components/parameters/tokenHeader"
         - $ref: "#/components/parameters/consistency"
         - {name: cursor, in: query, description: Resumes after an event; see docs/api.md., schema: {type: string}}
+        - {name: partition, in: query, description: "The I-th of N disjoint sets of shipments, from 0.", schema: {type: string, pattern: "^[0-9]+/[0-9]+$"}}
         - name: Waybill-Progress
           in: header
           description: Adds tabs while the scan is silent, and a final carriage return. HTTP/1.0 needs it.

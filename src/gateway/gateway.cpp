@@ -80,6 +80,9 @@ class AuthorizedStream final : public BodyStream {
     if (!is_authorized_()) co_return absl::UnauthenticatedError("the API key is no longer valid");
     co_return chunk;
   }
+  Task<std::string> EncodeBytes(std::string bytes, bool is_last) override {
+    return stream_->EncodeBytes(std::move(bytes), is_last);
+  }
 
  private:
   std::unique_ptr<BodyStream> stream_;

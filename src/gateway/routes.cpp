@@ -22,8 +22,8 @@ constexpr std::string_view kLatestParameters[] = {"token", "consistency", "to", 
 constexpr std::string_view kQueryParameters[] = {"token",      "consistency", "from",   "to",
                                                  "timezone",   "limit",       "cursor", "order",
                                                  "timeout_ms", "source"};
-constexpr std::string_view kExportParameters[] = {"token", "consistency", "from",
-                                                  "to",    "cursor",      "timezone"};
+constexpr std::string_view kExportParameters[] = {"token",  "consistency", "from",     "to",
+                                                  "cursor", "timezone",    "partition"};
 constexpr std::string_view kClusterParameters[] = {"history"};
 constexpr std::string_view kStopParameters[] = {"names", "racks"};
 constexpr std::string_view kPartsParameters[] = {"shard", "node"};

@@ -39,6 +39,7 @@ struct ServerRequest {
   std::string target;
   std::string content_type;
   std::string content_encoding;
+  std::string accept_encoding;
   std::string token;  // The Waybill-Token header.
   std::string idempotency_key;
   std::string authorization;
@@ -62,6 +63,9 @@ class BodyStream {
 
   // Returns the next bytes, which may be none, or nothing at the end. An error aborts the response.
   virtual Task<StatusOr<std::optional<std::string>>> ReadChunk() = 0;
+  // Applies the Content-Encoding to the next bytes of the body, progress bytes included. The client
+  // can decode all of them from the results so far.
+  virtual Task<std::string> EncodeBytes(std::string bytes, bool /*is_last*/) { co_return bytes; }
 };
 
 struct ServerResponse {

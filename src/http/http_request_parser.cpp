@@ -27,8 +27,9 @@ HttpRequestParser::HttpRequestParser(const HttpServerOptions& options, const Bud
     : options_(options), body_budget_(body_budget), request_(request), check_header_(check_header) {
   for (std::string* const text :
        {&request.method, &request.target, &request.content_type, &request.content_encoding,
-        &request.token, &request.idempotency_key, &request.authorization, &request.host,
-        &request.origin, &request.fetch_site, &request.fetch_destination, &request.body}) {
+        &request.accept_encoding, &request.token, &request.idempotency_key, &request.authorization,
+        &request.host, &request.origin, &request.fetch_site, &request.fetch_destination,
+        &request.body}) {
     text->capacity() > kMaxRetainedCapacity ? FreeBuffer(*text) : text->clear();
   }
   request.expects_continue = false;
@@ -79,6 +80,8 @@ void HttpRequestParser::on_field_impl(http::field field, StringView name, String
     AppendHeaderValue(value, request_.content_type);
   } else if (field == http::field::content_encoding) {
     AppendHeaderValue(value, request_.content_encoding);
+  } else if (field == http::field::accept_encoding) {
+    AppendHeaderValue(value, request_.accept_encoding);
   } else if (field == http::field::transfer_encoding) {
     AppendHeaderValue(value, transfer_encoding_);
   } else if (field == http::field::expect) {

@@ -276,10 +276,10 @@ Task<bool> HttpSession::SendStream(BodyStream& stream) {
   const bool is_chunked = parser_->AcceptsChunks();
   connection_->SetResetOnClose(!is_chunked);
   std::string withheld_bytes;
-  if (request_.accepts_progress) QueueChunk({&kProgressByte, 1});
+  if (request_.accepts_progress) co_await QueueChunk(stream, {kProgressByte});
   TimePoint send_time = clock_.GetTime();
   while (co_await WaitForSendQueue(kMaxStreamQueueSize)) {
-    const StatusOr<std::optional<std::string>> chunk = co_await stream.ReadChunk();
+    StatusOr<std::optional<std::string>> chunk = co_await stream.ReadChunk();
     if (!chunk.ok()) {
       LogWarning("aborting a streamed HTTP response", {{"error", chunk.status()}});
       co_await WaitForSendQueue(0);
@@ -287,39 +287,34 @@ Task<bool> HttpSession::SendStream(BodyStream& stream) {
     }
     if (!chunk->has_value()) {
       if (request_.accepts_progress) withheld_bytes += kEndByte;
-      QueueChunk(withheld_bytes);
+      co_await QueueChunk(stream, std::move(withheld_bytes), /*is_last=*/true);
       if (is_chunked) connection_->SendBytes("0\r\n\r\n");
       if (!co_await WaitForSendQueue(0)) co_return false;
       connection_->SetResetOnClose(false);
       co_return true;
     }
-    if (const std::string& bytes = **chunk; !bytes.empty()) {
-      QueueStreamBytes(bytes, withheld_bytes);
+    if (std::string& bytes = **chunk; !bytes.empty()) {
+      const size_t sent_size = bytes.size() - std::min(bytes.size(), kWithheldStreamSize);
+      withheld_bytes.append(bytes, 0, sent_size);
+      co_await QueueChunk(stream, std::exchange(withheld_bytes, bytes.substr(sent_size)));
       send_time = clock_.GetTime();
     } else if (has_input_ended_ && withheld_bytes.size() > kMinWithheldStreamSize) {
-      QueueChunk(withheld_bytes.substr(0, 1));  // As in ProbeClient.
+      co_await QueueChunk(stream, withheld_bytes.substr(0, 1));  // As in ProbeClient.
       withheld_bytes.erase(0, 1);
     } else if (request_.accepts_progress &&
                clock_.GetTime() >= send_time + kStreamProgressInterval) {
-      QueueChunk({&kProgressByte, 1});
+      co_await QueueChunk(stream, {kProgressByte});
       send_time = clock_.GetTime();
     }
   }
   co_return false;
 }
 
-void HttpSession::QueueStreamBytes(std::string_view bytes, std::string& withheld_bytes) {
-  const size_t sent_size = bytes.size() - std::min(bytes.size(), kWithheldStreamSize);
-  QueueChunk(withheld_bytes, bytes.substr(0, sent_size));
-  withheld_bytes = bytes.substr(sent_size);
-}
-
-void HttpSession::QueueChunk(std::string_view prefix, std::string_view bytes) {
-  const size_t size = prefix.size() + bytes.size();
-  if (size == 0) return;
+Task<> HttpSession::QueueChunk(BodyStream& stream, std::string bytes, bool is_last) {
+  bytes = co_await stream.EncodeBytes(std::move(bytes), is_last);
+  if (bytes.empty()) co_return;
   const bool is_chunked = parser_->AcceptsChunks();
-  if (is_chunked) connection_->SendBytes(fmt::format("{:x}\r\n", size));
-  connection_->SendBytes(prefix);
+  if (is_chunked) connection_->SendBytes(fmt::format("{:x}\r\n", bytes.size()));
   connection_->SendBytes(bytes);
   if (is_chunked) connection_->SendBytes("\r\n");
 }

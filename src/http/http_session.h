@@ -45,9 +45,7 @@ class HttpSession final : private ConnectionHandler {
   Task<bool> SendResponse(ServerResponse response);
   Task<bool> SendStream(BodyStream& stream);
   Task<bool> WaitForSendQueue(size_t max_size);
-  // withheld_bytes is what earlier calls for this stream have left unsent.
-  void QueueStreamBytes(std::string_view bytes, std::string& withheld_bytes);
-  void QueueChunk(std::string_view prefix, std::string_view bytes = {});
+  Task<> QueueChunk(BodyStream& stream, std::string bytes, bool is_last = false);
   // Queues the header, and the body unless it is a stream.
   void QueueResponse(const ServerResponse& response, bool should_keep_alive);
 

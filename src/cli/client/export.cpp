@@ -15,6 +15,7 @@ Task<Status> ExportEvents(Runtime& runtime, const ExportOptions& options) {
   CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, options.connection));
   co_return co_await StreamExport(runtime.clock, *client,
                                   {.read = options.read,
+                                   .partition = options.partition,
                                    .progress_timeout = options.connection.total_timeout,
                                    .on_lines = PrintLines,
                                    .on_resume = PrintDiagnostic});

@@ -7,6 +7,7 @@ namespace waybill {
 struct ExportOptions {
   ConnectionOptions connection;
   ReadParameters read;
+  std::string partition;
 };
 
 // Writes NDJSON to standard output, in either format. It writes only complete lines, and resumes a

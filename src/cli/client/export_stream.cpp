@@ -196,7 +196,7 @@ class ExportReceiver {
     CO_ASSIGN_OR_RETURN(const std::string cursor, position_.ComputeCursor());
     HttpRequest request{
         .target = AddQueryParameters(AddReadParameters(std::string(kExportPath), options_.read),
-                                     {{"cursor", cursor}}),
+                                     {{"partition", options_.partition}, {"cursor", cursor}}),
         .on_body = [&](std::string_view bytes) { return AddBytes(stream, splitter, bytes); },
         .on_header = std::bind_front(&LineSplitter::AddHeader, &splitter),
         .on_attempt = std::bind_front(&Stream::RecordAttempt, &stream),

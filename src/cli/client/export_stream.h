@@ -8,6 +8,7 @@ namespace waybill {
 
 struct ExportStreamOptions {
   ReadParameters read;
+  std::string partition;
   // The export fails once it has been broken for this long without a new line.
   Duration progress_timeout;
   // Receives one or more complete lines. An error that it returns breaks the stream.

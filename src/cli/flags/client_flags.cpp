@@ -194,9 +194,14 @@ void AddReadCommands(CommandSet& commands) {
   AddQueryCommand(commands);
 
   auto& export_options = commands.CreateOptions<ExportOptions>();
-  AddReadFlags(AddClientCommand(commands, "export", "Write every event as NDJSON", export_options,
-                                RunExport),
-               export_options.read);
+  CLI::App& export_command = AddClientCommand(commands, "export", "Write every event as NDJSON",
+                                              export_options, RunExport);
+  export_command
+      .add_option("--partition", export_options.partition,
+                  "I/N: only the I-th of N disjoint sets of shipments, from 0")
+      ->check(CLI::Validator(
+          [](const std::string& text) { return text.empty() ? "expected I/N" : ""; }, ""));
+  AddReadFlags(export_command, export_options.read);
 }
 
 void AddBenchCommand(CommandSet& commands) {

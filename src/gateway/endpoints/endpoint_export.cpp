@@ -1,7 +1,9 @@
 #include "event/event_renderer.h"
 #include "gateway/cursor.h"
 #include "gateway/endpoints.h"
+#include "gateway/partition.h"
 #include "gateway/read_request.h"
+#include "gateway/response_compressor.h"
 #include "part/row_order.h"
 #include "router/response_rows.h"
 
@@ -30,6 +32,7 @@ class ExportStream final : public BodyStream {
         router_(call.router),
         clock_(call.runtime.clock),
         accepts_progress_(call.request.accepts_progress),
+        compressor_(ResponseCompressor::Create(call.request.accept_encoding)),
         next_request_(std::move(request)),
         start_(std::move(start)),
         reservation_(std::move(reservation)) {}
@@ -57,6 +60,20 @@ class ExportStream final : public BodyStream {
     co_return std::exchange(lines_, std::nullopt);
   }
 
+  Task<std::string> EncodeBytes(std::string bytes, bool is_last) override {
+    if (!compressor_) co_return bytes;
+    co_return co_await RunOnWorker(workers_, Lane::kCompute,
+                                   [compressor = compressor_, bytes = std::move(bytes), is_last] {
+                                     return compressor->CompressBytes(bytes, is_last);
+                                   });
+  }
+
+  std::string FormatEncodingHeaders() const {
+    const std::string header = "Vary: Accept-Encoding\r\n";
+    return compressor_ ? fmt::format("{}Content-Encoding: {}\r\n", header, compressor_->GetName())
+                       : header;
+  }
+
  private:
   Task<> StoreFetchResult(Future<StatusOr<std::string>> result) {
     result.SetValue(co_await FetchLines());
@@ -78,6 +95,7 @@ class ExportStream final : public BodyStream {
   Router& router_;
   Clock& clock_;
   bool accepts_progress_;
+  std::shared_ptr<ResponseCompressor> compressor_;  // A worker may outlive the stream.
   std::optional<proto::ExportRequest> next_request_;
   std::optional<ExportPosition> start_;
   std::optional<std::string> lines_;
@@ -102,11 +120,16 @@ EndpointResult ExportEvents(EndpointCall& call) {
   const Status feature_status = call.router.GetTopology()->CheckFeature(kOrderStampFeature);
   const bool has_timeline_order = feature_status.ok();
   request.set_has_timeline_order(has_timeline_order);
-  HashRange hash_range;
+  CO_ASSIGN_OR_RETURN(HashRange hash_range, GetPartitionRange(call.parameters));
   std::optional<ExportPosition> start;
   if (const std::string* const cursor = call.parameters.FindValue("cursor")) {
     CO_ASSIGN_OR_RETURN(start, ParseExportCursor(*cursor));
-    hash_range.first = HashShipmentId(start->shipment_id);
+    const uint64_t hash = HashShipmentId(start->shipment_id);
+    if (!hash_range.Contains(hash)) {
+      co_return absl::InvalidArgumentError(
+          R"(the cursor's shipment is not in this "partition"; resume with the partition of the first request)");
+    }
+    hash_range.first = hash;
     if (has_timeline_order) {
       start->FillTimelineOrderRequest(request);
       start.reset();
@@ -131,9 +154,12 @@ EndpointResult ExportEvents(EndpointCall& call) {
   do {
     CO_RETURN_IF_ERROR(co_await stream->FetchPage());
   } while (needs_first_line && stream->IsPageSkippable());
-  ServerResponse response{.content_type = kNdjsonMediaType, .stream = std::move(stream)};
-  response.extra_headers = fmt::format("{}: {}\r\n", kExportFormatHeaderName,
-                                       has_timeline_order ? kTimelineOrderFormat : kRowOrderFormat);
+  ServerResponse response{.content_type = kNdjsonMediaType,
+                          .extra_headers = stream->FormatEncodingHeaders()};
+  response.stream = std::move(stream);
+  response.extra_headers +=
+      fmt::format("{}: {}\r\n", kExportFormatHeaderName,
+                  has_timeline_order ? kTimelineOrderFormat : kRowOrderFormat);
   // By default nginx would withhold the first lines and the progress bytes.
   response.extra_headers += "X-Accel-Buffering: no\r\n";
   // It announces the end byte, in case the body breaks off before its first byte.
