@@ -368,6 +368,7 @@ paths:
                 request_id: {type: string, description: A request that repeats it returns the same operation.}
                 allow_data_loss: {type: boolean, default: false, description: "For forget_node: also if the node may hold the only copies of events."}
                 allow_other_tzdata: {type: boolean, default: false, description: "For restore: also if the cluster has converted the backup's local times with other rules."}
+                tie_order: {type: string, enum: [restored-first, stored-first], description: "For restore: which events with equal times were written first, if nothing records it."}
       responses:
         "200": {$ref: "#/components/responses/Operation"}
         default: {$ref: "#/components/responses/Error"}
@@ -650,6 +651,7 @@ paths:
                 id: {type: string}
                 job: {$ref: "#/components/schemas/Hex64"}
                 allow_foreign: {type: boolean, default: false, description: Also inserts another cluster's rows.}
+                tie_order: {type: string, enum: [restored-first, stored-first], description: "Which events with equal times were written first, if nothing records it."}
       responses:
         "200": {$ref: "#/components/responses/SalvageProgress"}
         default: {$ref: "#/components/responses/Error"}

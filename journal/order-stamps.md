@@ -64,17 +64,26 @@ The two versions are almost a function of each other, so a later part format can
 
 ## Limits
 
-Two events from before cluster version 4 with a rollback between them, and no `recover`, have only their log
-indexes. Release 3's search put a backup's events before a write after the rollback, by the backup's manifest
-version, and the stamps at first lost that case. Now a restore of the cluster's own backup with such stamps first
-looks up the replica's rows up to that version in the backup. The backup's ties of a row that it lacks, or has with a
-higher stamp, move down like another cluster's, shared ones included, so no free version is needed. The comparison
-reads the parts that differ from the backup's, and keeps an entry for each such row; neither cost is measured.
+Two events from before cluster version 4 have only their log indexes, which order one history. These two leave the
+same cluster and the same backup, which records neither losses nor a history id, and either may end with a `recover`:
 
-That evidence is ambiguous. "A, snapshot, `accept-loss`, B, backup, rollback" also leaves a stored A that the backup
-lacks. The rule therefore applies only while the cluster's epoch is not above the backup's: a rollback with `recover`
-keeps A first. Without `recover` it puts B first, as release 3 did (`test_known_issues_tie_order.py`). A `recover`
-between the write after a rollback and the restore hides the reused index.
+1. A at index 10, snapshot, `accept-loss`, B at 230, backup, rollback. A is first.
+2. Snapshot, B at 230, backup, rollback, A at 10. B is first.
+
+| rule | outcome |
+|---|---|
+| Release 3: the backup's events go first | Wrong in 1. |
+| The indexes decide | Wrong in 2. |
+| The backup's go first, unless the cluster has a higher epoch | Wrong in 1 without `recover`, and in 2 with it. It compared all differing parts before the restore, and kept an entry for each missing row. A resumed restore found other evidence than the first attempt. |
+| Refuse, and take the operator's statement | Chosen. |
+
+A restore refuses if it would put a row after a stored tie that its source lacks, or has with a higher stamp. A
+replica lists the ties of each batch, apart from rows that are stored with their stamps, so the memory is that of one
+batch. With `restored-first`, the rows of such ties move down like another cluster's, shared ones included, so no free
+version is needed. The same list gives another cluster's row the mapping of version 3 if one of its ties has that.
+
+A stored tie with the higher index still counts as the later one, as after every ordinary loss. That is wrong if it came
+from an earlier history that was itself abandoned, and then restored or rolled forward to; nothing shows that.
 
 An insert part of a node that returns after `recover` lowers nothing, because it may be a failed attempt. If a client
 has sent only some of its ties again meanwhile, those stay behind the others.

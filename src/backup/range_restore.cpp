@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "backup/backup_reader.h"
-#include "backup/reused_versions.h"
+#include "backup/backup_tie_reader.h"
 #include "common/log.h"
 #include "manifest/restore_counts.h"
 #include "part/row_order.h"
@@ -56,7 +56,8 @@ class RangeRestore {
     proto::RangeProgress& checkpoint = *context_.response.mutable_range();
     const auto reader = context_.worker.MakeShared<BackupReader>(
         context_.directory, context_.name, backup.descriptor, hash_range_, checkpoint.position());
-    std::optional<ReusedVersions> reused_versions;
+    tie_reader_ = context_.worker.MakeShared<BackupTieReader>(context_.directory, context_.name,
+                                                              backup.descriptor);
     for (TimePoint checkpoint_time = clock_.GetTime() + kCheckpointInterval;;) {
       const RestoreBatchLimits limits{.byte_count = GetLimits().batch_byte_count,
                                       .should_end_with_part = clock_.GetTime() >= checkpoint_time};
@@ -64,20 +65,13 @@ class RangeRestore {
         return reader->ReadBatch(limits);
       }));
       ReportFileErrors(batch.file_errors);
-      if (origin_ == RowOrigin::kThisCluster && !reused_versions &&
-          !std::ranges::all_of(batch.rows.order_versions, IsClockOrder)) {
-        CO_ASSIGN_OR_RETURN(reused_versions,
-                            co_await FindReusedVersions(context_, backup.descriptor, hash_range_,
-                                                        [this] { return request_.should_stop(); }));
-      }
       if (has_order_stamps != context_.node.topology->HasFeature(kOrderStampFeature)) {
         co_return absl::UnavailableError(
             "the task has started before its node knew of the finalize");
       }
-      CO_RETURN_IF_ERROR(order_.ImportRows(origin_, batch.rows));
-      if (reused_versions) {
-        CO_RETURN_IF_ERROR(
-            LowerTiesOfReusedVersions(*reused_versions, has_order_stamps, batch.rows));
+      if (const Status status = co_await ImportRows(batch.rows); !status.ok()) {
+        CO_RETURN_IF_ERROR(co_await WaitForWrites(0));
+        co_return status;
       }
       if (!batch.rows.bytes.empty()) CO_RETURN_IF_ERROR(co_await StartWrite(std::move(batch.rows)));
       if (!batch.position) continue;
@@ -131,6 +125,30 @@ class RangeRestore {
     }
     return std::ranges::count_if(
         rows, [&](RowView row) { return earlier_times.Contains(row.GetTime()); });
+  }
+
+  // Gives rows their order versions in this cluster.
+  Task<Status> ImportRows(ReinsertedRows& rows) {
+    if (std::ranges::all_of(rows.order_versions, IsClockOrder) ||
+        (start_version_ != 0 && CountEarlierRows(rows.bytes) == 0)) {
+      co_return order_.ImportRows(origin_, rows);
+    }
+    const TieSource source{origin_, request_.tie_order(),
+                           std::bind_front(&RangeRestore::EraseSharedTies, this)};
+    co_return co_await ImportBesideTies(order_, source, rows);
+  }
+
+  Task<StatusOr<TieGroups>> EraseSharedTies(TieGroups groups) {
+    // A job for each group stays far below its timeout on a slow file system.
+    for (auto& [key, ties] : groups) {
+      auto erase_ties = [reader = tie_reader_, key,
+                         ties = std::move(ties)]() mutable -> StatusOr<TieVersions> {
+        RETURN_IF_ERROR(reader->EraseSharedTies(key, ties));
+        return std::move(ties);
+      };
+      CO_ASSIGN_OR_RETURN(ties, co_await context_.worker.RunJob(std::move(erase_ties)));
+    }
+    co_return groups;
   }
 
   Task<Status> StartWrite(ReinsertedRows rows) {
@@ -213,6 +231,7 @@ class RangeRestore {
   WriteRouter router_;
   OrderRestorer order_{context_.node};
   RowOrigin origin_ = RowOrigin::kThisCluster;
+  std::shared_ptr<BackupTieReader> tie_reader_;
   bool should_yield_ = true;
   int write_count_ = 0;
   Status error_;

@@ -31,11 +31,13 @@ constexpr std::string_view kLossParameters[] = {"shard", "parts", "confirm", "dr
 constexpr std::string_view kVerifyParameters[] = {"shard", "job"};
 constexpr std::string_view kQuarantineParameters[] = {"node"};
 constexpr std::string_view kInspectParameters[] = {"node", "id", "job"};
-constexpr std::string_view kRestoreParameters[] = {"node", "id", "job", "allow_foreign"};
+constexpr std::string_view kRestoreParameters[] = {"node", "id", "job", "allow_foreign",
+                                                   "tie_order"};
 constexpr std::string_view kPurgeParameters[] = {"node", "id", "all", "allow_data_loss"};
 constexpr std::string_view kOperationParameters[] = {
-    "kind",   "shards",  "node",       "target_node",     "directory",
-    "backup", "dry_run", "request_id", "allow_data_loss", "allow_other_tzdata"};
+    "kind",     "shards",  "node",       "target_node",     "directory",
+    "backup",   "dry_run", "request_id", "allow_data_loss", "allow_other_tzdata",
+    "tie_order"};
 constexpr std::string_view kCreateKeyParameters[] = {"role", "name", "sha256"};
 constexpr std::string_view kReadSettingsParameters[] = {"with_revision"};
 constexpr auto kSettingsParameters = [] {

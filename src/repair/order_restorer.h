@@ -37,12 +37,14 @@ class OrderRestorer {
   // Each call rewrites the affected parts, so it should be rare.
   Task<Status> CommitChanges();
 
- private:
+  NodeContext& GetContext() const { return context_; }
   // Calls send_request with the hash range of each shard that has one of hashes, and each of its
   // replicas, until one succeeds.
   Task<Status> CallShards(
       std::vector<uint64_t> hashes,
       std::function<Task<Status>(HashRange, const proto::Process&)> send_request);
+
+ private:
   Task<Status> RequestComparison(RowOrigin origin, const ReinsertedRows& rows, HashRange hash_range,
                                  const proto::Process& node, Status& refusal);
   Task<Status> RequestChanges(const std::vector<proto::OrderChange>& changes, HashRange hash_range,

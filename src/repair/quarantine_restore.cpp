@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "part/part_salvager.h"
+#include "repair/forked_ties.h"
 #include "storage/quarantine_contents.h"
 
 namespace waybill {
@@ -82,7 +83,12 @@ Task<Status> RestorePart(Runtime& runtime, const QuarantineEntry& entry,
     rows.KeepRows([&](size_t, RowView row) { return options.hash_range.Contains(row.GetHash()); });
     if (rows.bytes.empty()) continue;
     const RowOrigin row_origin = GetRowOrigin(entry, origin, options.cluster_id);
-    if (options.order) CO_RETURN_IF_ERROR(options.order->ImportRows(row_origin, rows));
+    if (options.order) {
+      // The parts that this node has quarantined are from the current history.
+      const TieSource source{row_origin,
+                             IsImported(entry) ? options.tie_order : proto::TIE_ORDER_STORED_FIRST};
+      CO_RETURN_IF_ERROR(co_await ImportBesideTies(*options.order, source, rows));
+    }
     const uint64_t old_duplicate_count = counts.duplicate_count;
     CO_RETURN_IF_ERROR(
         co_await WriteRowsWithRetries(runtime.clock, rows, options, write_rows, counts));

@@ -46,6 +46,8 @@ struct RestoreOptions {
   // If set, it imports the order versions, and compares those of committed duplicates. The caller
   // commits its changes. Otherwise every stored row keeps its position.
   OrderRestorer* order = nullptr;
+  // For the cluster's own parts that an operator has copied into the quarantine.
+  proto::TieOrder tie_order = proto::TIE_ORDER_UNSPECIFIED;
   // The rows are known to have committed, even if they are in an insert part.
   bool has_committed = false;
   // If set, it is called after each batch.

@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "manifest/restore_counts.h"
 #include "part/row_order.h"
+#include "repair/forked_ties.h"
 #include "repair/loss_salvage.h"
 #include "repair/purge_guard.h"
 #include "repair/row_search.h"
@@ -71,6 +72,7 @@ void RepairService::AddMethods(RpcServer& server) {
   server.AddMethod(kPurgeQuarantineMethod, std::bind_front(&RepairService::HandlePurge, this));
   server.AddMethod(kFindRowsMethod, std::bind_front(&RepairService::HandleFindRows, this));
   server.AddMethod(kCompareOrderMethod, std::bind_front(&RepairService::HandleCompareOrder, this));
+  server.AddMethod(kListTiesMethod, std::bind_front(&RepairService::HandleListTies, this));
   server.AddMethod(kLowerOrderMethod, std::bind_front(&RepairService::HandleLowerOrder, this));
 }
 
@@ -159,6 +161,12 @@ Task<StatusOr<proto::CompareOrderResponse>> RepairService::HandleCompareOrder(
     proto::CompareOrderRequest request) {
   CO_RETURN_IF_ERROR(CheckStarted());
   co_return co_await CompareStoredOrder(*context_, replicas_, std::move(request));
+}
+
+Task<StatusOr<proto::ListTiesResponse>> RepairService::HandleListTies(
+    proto::ListTiesRequest request) {
+  CO_RETURN_IF_ERROR(CheckStarted());
+  co_return co_await ListStoredTies(*context_, replicas_, std::move(request));
 }
 
 Task<StatusOr<proto::LowerOrderResponse>> RepairService::HandleLowerOrder(
@@ -341,6 +349,7 @@ Task<Status> RepairService::SalvageEntry(SalvageJob& job) {
   RestoreOptions options = MakeRestoreOptions(job);
   OrderRestorer order = MakeOrderRestorer(job);
   if (request.should_insert()) options.order = &order;
+  options.tie_order = request.tie_order();
   CO_ASSIGN_OR_RETURN(
       const RestoreCounts counts,
       co_await RestoreQuarantineEntry(context_->runtime, entry, options,

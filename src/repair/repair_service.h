@@ -43,6 +43,7 @@ class RepairService {
   Task<StatusOr<proto::FindRowsResponse>> HandleFindRows(proto::FindRowsRequest request);
   Task<StatusOr<proto::CompareOrderResponse>> HandleCompareOrder(
       proto::CompareOrderRequest request);
+  Task<StatusOr<proto::ListTiesResponse>> HandleListTies(proto::ListTiesRequest request);
   Task<StatusOr<proto::LowerOrderResponse>> HandleLowerOrder(proto::LowerOrderRequest request);
 
   Status CheckStarted() const;

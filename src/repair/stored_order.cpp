@@ -6,6 +6,7 @@
 
 #include "part/order_changes.h"
 #include "part/row_order.h"
+#include "repair/forked_ties.h"
 #include "replica/write/row_batch.h"
 #include "router/routing.h"
 
@@ -53,6 +54,60 @@ StatusOr<proto::CompareOrderResponse> CompareParts(const RowBatch& batch,
   return response;
 }
 
+StatusOr<proto::ListTiesResponse> ListTiesInParts(const RowBatch& batch,
+                                                  std::span<const VisiblePart> parts) {
+  const std::span<const RowView> rows = batch.GetRows();
+  std::vector<uint64_t> digests;
+  for (const RowView row : rows) digests.push_back(row.ComputeDigest());
+  // This search is far cheaper than a scan for each row, and settles most rows of a repeated
+  // restore.
+  std::vector<bool> is_settled(rows.size());
+  for (const auto& [part, visible_range] : parts) {
+    std::vector<uint32_t> indexes;
+    std::vector<RowStamp> stamps;
+    RETURN_IF_ERROR(part->FindRows(rows, digests, ReadMode::kBlocking, indexes, &stamps));
+    for (size_t match_index = 0; match_index < indexes.size(); ++match_index) {
+      const RowView row = rows[indexes[match_index]];
+      if (!visible_range.Contains(row.GetHash())) continue;
+      is_settled[indexes[match_index]] =
+          batch.FindOrderVersion(row) == stamps[match_index].order_version;
+    }
+  }
+  proto::ListTiesResponse response;
+  for (size_t index = 0, listed_index = SIZE_MAX; index < rows.size(); ++index) {
+    if (is_settled[index] || (listed_index < index && IsTie(rows[listed_index], rows[index]))) {
+      continue;
+    }
+    listed_index = index;
+    const TieKey key = TieKey::FromRow(rows[index]);
+    proto::TieGroup group;
+    const auto add_tie = [&](const StampedRow& tie) {
+      const uint64_t version = tie.stamp.order_version;
+      if (!IsClockOrder(version)) {
+        (*group.mutable_order_versions_by_digest())[tie.ComputeDigest()] = version;
+      }
+      return true;
+    };
+    for (const VisiblePart& part : parts) RETURN_IF_ERROR(ScanTies(part, key, add_tie));
+    if (group.order_versions_by_digest().empty()) continue;
+    group.set_shipment_id(key.shipment_id);
+    group.set_hash(key.hash);
+    group.set_time_us(key.time_us);
+    *response.add_groups() = std::move(group);
+  }
+  return response;
+}
+
+template <typename Request>
+Task<StatusOr<std::shared_ptr<RowBatch>>> ParseRequestRows(WorkerPool& workers, Request request) {
+  auto parse = [request = std::move(request)]() mutable {
+    const auto& versions = request.order_versions();
+    return RowBatch::Parse(std::move(*request.mutable_rows()), FromProto(request.hash_range()),
+                           {versions.data(), size_t(versions.size())});
+  };
+  co_return co_await RunOnWorker(workers, Lane::kBackfill, std::move(parse));
+}
+
 }  // namespace
 
 Task<StatusOr<proto::CompareOrderResponse>> CompareStoredOrder(const NodeContext& context,
@@ -60,13 +115,8 @@ Task<StatusOr<proto::CompareOrderResponse>> CompareStoredOrder(const NodeContext
                                                                proto::CompareOrderRequest request) {
   WorkerPool& workers = context.runtime.workers;
   const HashRange hash_range = FromProto(request.hash_range());
-  auto parse = [request = std::move(request), hash_range]() mutable {
-    const auto& versions = request.order_versions();
-    return RowBatch::Parse(std::move(*request.mutable_rows()), hash_range,
-                           {versions.data(), size_t(versions.size())});
-  };
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<RowBatch> batch,
-                      co_await RunOnWorker(workers, Lane::kBackfill, std::move(parse)));
+                      co_await ParseRequestRows(workers, std::move(request)));
   CO_ASSIGN_OR_RETURN(const auto replica,
                       co_await FindCurrentReplica(context, replicas, hash_range));
   // Like the write, and unlike a read, this needs no lost part that cannot have the rows.
@@ -75,6 +125,34 @@ Task<StatusOr<proto::CompareOrderResponse>> CompareStoredOrder(const NodeContext
   co_return co_await RunOnWorker(
       workers, Lane::kBackfill,
       [batch, parts = std::move(candidates.parts)] { return CompareParts(*batch, parts); });
+}
+
+Task<StatusOr<proto::ListTiesResponse>> ListStoredTies(const NodeContext& context,
+                                                       ReplicaSet& replicas,
+                                                       proto::ListTiesRequest request) {
+  WorkerPool& workers = context.runtime.workers;
+  const HashRange hash_range = FromProto(request.hash_range());
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<RowBatch> batch,
+                      co_await ParseRequestRows(workers, std::move(request)));
+  CO_ASSIGN_OR_RETURN(const auto replica,
+                      co_await FindCurrentReplica(context, replicas, hash_range));
+  // Fails if a missing part may have ties.
+  CO_RETURN_IF_ERROR(batch->SelectCandidates(replica->GetState().GetIndex(), 0).status());
+  RowBounds bounds;
+  for (const RowView row : batch->GetRows()) bounds.IncludeRow(row.GetHash(), row.GetTime());
+  const SearchIndex& index = replica->GetState().GetIndex().GetSearchIndex();
+  std::vector<VisiblePart> parts;
+  for (const LivePart* part : index.SelectByRanges(bounds.hash_range, bounds.time_range)) {
+    if (part->stored) {
+      parts.push_back(part->Pin());
+    } else {
+      for (const LivePart& input : part->merge_inputs) parts.push_back(input.Pin());
+    }
+  }
+  auto list_ties = [batch, parts = std::move(parts)] { return ListTiesInParts(*batch, parts); };
+  auto response = co_await RunOnWorker(workers, Lane::kBackfill, std::move(list_ties));
+  if (response.ok()) co_return response;
+  co_return MakeError(StatusCode::kUnavailable, "cannot read a part: {}", response.status());
 }
 
 Task<StatusOr<proto::LowerOrderResponse>> LowerStoredOrder(const NodeContext& context,

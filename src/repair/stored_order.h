@@ -10,6 +10,10 @@ Task<StatusOr<proto::CompareOrderResponse>> CompareStoredOrder(const NodeContext
                                                                ReplicaSet& replicas,
                                                                proto::CompareOrderRequest request);
 
+Task<StatusOr<proto::ListTiesResponse>> ListStoredTies(const NodeContext& context,
+                                                       ReplicaSet& replicas,
+                                                       proto::ListTiesRequest request);
+
 Task<StatusOr<proto::LowerOrderResponse>> LowerStoredOrder(const NodeContext& context,
                                                            ReplicaSet& replicas,
                                                            proto::LowerOrderRequest request);

@@ -349,6 +349,22 @@ def test_finalize_cannot_divide_a_restore_of_another_cluster(new_cluster, tmp_pa
     finalize_upgrade(cluster)
 
 
+@pytest.mark.parametrize("early_index", [0, 1, 2])
+def test_foreign_parts_keep_the_tie_order_across_a_finalize(
+    new_cluster, foreign_parts, early_index
+):
+    cluster = new_cluster
+    start_previous_release(cluster, "--shards", 1)
+    [copy] = copy_to_quarantines(cluster, [foreign_parts[early_index]])
+    cluster.run_command("quarantine", "restore", "--allow-foreign")
+    copy.unlink()
+    replace_binary(cluster)
+    finalize_upgrade(cluster)
+    copy_to_quarantines(cluster, foreign_parts[:early_index] + foreign_parts[early_index + 1 :])
+    cluster.run_command("quarantine", "restore", "--allow-foreign")
+    assert_order(cluster)
+
+
 def read_golden_ties(cluster):
     return cluster.get_api().get_timeline(GOLDEN_SHIPMENT_ID, "strong", **GOLDEN_TIMES)["events"]
 

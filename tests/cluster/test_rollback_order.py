@@ -4,12 +4,13 @@ import shutil
 
 import pytest
 
-from harness.backups import get_failure
+from harness.backups import get_failure, list_stored_parts
 from harness.disk_faults import copy_directory
 from harness.events import make_batch, make_event
 from harness.operations import run_operation
 from harness.retention import save_merged_events
 from harness.snapshots import (
+    quarantine_parts,
     recover_cluster,
     restore_snapshot,
     save_snapshot,
@@ -17,6 +18,7 @@ from harness.snapshots import (
 from harness.tie_order import (
     BATCHES,
     SHIPMENT_IDS,
+    STATUSES,
     accept_loss_of_all_parts,
     advance_log,
     assert_order,
@@ -107,24 +109,90 @@ def test_restore_keeps_the_tie_order_if_a_merge_precedes_the_undone_loss(cluster
     assert_order(cluster)
 
 
-def test_previous_release_backup_keeps_the_tie_order_after_a_rollback_of_a_loss(
-    new_cluster, tmp_path
+def restore_with_tie_order(cluster, tmp_path, tie_order):
+    """Require a refusal that names the remedy, and then apply the remedy."""
+    replace_binary(cluster)
+    finalize_upgrade(cluster)
+    assert f"--tie-order {tie_order}" in get_failure(cluster, "restore", tmp_path / "backups")
+    run_operation(cluster, "restore", tmp_path / "backups", "--tie-order", tie_order)
+
+
+@pytest.mark.parametrize("should_recover", [False, True])
+def test_restore_keeps_the_tie_order_after_a_rollback_of_a_loss_in_version_3(
+    new_cluster, tmp_path, should_recover
 ):
     start_previous_release(new_cluster, "--shards", 1)
-    roll_back_accepted_loss(new_cluster, tmp_path)
-    replace_binary(new_cluster)
-    run_operation(new_cluster, "restore", tmp_path / "backups")
+    roll_back_accepted_loss(new_cluster, tmp_path, should_recover)
+    restore_with_tie_order(new_cluster, tmp_path, "stored-first")
     assert_order(new_cluster)
 
 
-def test_restore_orders_events_before_a_write_after_a_rollback_in_version_3(new_cluster, tmp_path):
+@pytest.mark.parametrize("should_recover", [False, True])
+def test_restore_orders_events_before_a_write_after_a_rollback_in_version_3(
+    new_cluster, tmp_path, should_recover
+):
     start_previous_release(new_cluster, "--shards", 1)
     save_snapshot(new_cluster, tmp_path)
     write_around_rollback(new_cluster, tmp_path)
-    replace_binary(new_cluster)
-    finalize_upgrade(new_cluster)
-    run_operation(new_cluster, "restore", tmp_path / "backups")
+    if should_recover:
+        recover_cluster(new_cluster)
+    restore_with_tie_order(new_cluster, tmp_path, "restored-first")
     assert_order(new_cluster)
+
+
+def test_quarantine_restore_orders_events_before_a_write_after_a_rollback_in_version_3(
+    new_cluster, tmp_path
+):
+    cluster = new_cluster
+    start_previous_release(cluster, "--shards", 1)
+    save_snapshot(cluster, tmp_path)
+    write_around_rollback(cluster, tmp_path)
+    replace_binary(cluster)
+    finalize_upgrade(cluster)
+    quarantine_parts(cluster, list_stored_parts(tmp_path / "backups").values())
+    result = cluster.run_command("quarantine", "restore", expected_exit_code=1)
+    assert "--tie-order restored-first" in result.stdout + result.stderr
+    cluster.run_command("quarantine", "restore", "--tie-order", "restored-first")
+    assert_order(cluster)
+
+
+def test_restore_needs_no_tie_order_if_its_backup_has_the_earlier_ties(new_cluster, tmp_path):
+    cluster = new_cluster
+    start_previous_release(cluster, "--shards", 1)
+    save_merged_events(cluster, BATCHES[0])
+    save_snapshot(cluster, tmp_path)
+    cluster.get_api().save_events(BATCHES[1])
+    run_operation(cluster, "backup", tmp_path / "backups")
+    restore_snapshot(cluster, tmp_path)
+    last_events = [event | {"status": "returned"} for event in BATCHES[0]]
+    cluster.get_api().save_events(last_events)
+    replace_binary(cluster)
+    run_operation(cluster, "restore", tmp_path / "backups")
+    for ties in zip(*BATCHES, last_events, strict=True):
+        timeline = cluster.get_api().get_timeline(ties[0]["shipment_id"], consistency="strong")
+        assert timeline["events"] == list(ties)
+
+
+def test_restore_that_was_interrupted_between_two_ties_keeps_their_order(new_cluster, tmp_path):
+    """A backup with only the first tie leaves the same state as such a restore."""
+    cluster = new_cluster
+    start_previous_release(cluster, "--shards", 1)
+    save_snapshot(cluster, tmp_path)
+    advance_log(cluster)
+    for status, batch in zip(STATUSES, BATCHES, strict=True):
+        cluster.get_api().save_events(batch)
+        run_operation(cluster, "backup", tmp_path / status)
+    restore_snapshot(cluster, tmp_path, should_recover=False)
+    cluster.get_api().save_events(BATCHES[0])
+    last_events = [event | {"status": "returned"} for event in BATCHES[0]]
+    cluster.get_api().save_events(last_events)
+    replace_binary(cluster)
+    finalize_upgrade(cluster)
+    for status in STATUSES:
+        run_operation(cluster, "restore", tmp_path / status, "--tie-order", "restored-first")
+    for ties in zip(*BATCHES, last_events, strict=True):
+        timeline = cluster.get_api().get_timeline(ties[0]["shipment_id"], consistency="strong")
+        assert timeline["events"] == list(ties)
 
 
 @pytest.mark.parametrize("new_statuses", [[], ["new"]])
@@ -146,7 +214,7 @@ def test_restore_beside_reused_versions_needs_the_finalize_and_keeps_shared_ties
     assert "waybill upgrade finalize" in get_failure(cluster, "restore", tmp_path / "backups")
     finalize_upgrade(cluster)
     for _ in range(2):
-        run_operation(cluster, "restore", tmp_path / "backups")
+        run_operation(cluster, "restore", tmp_path / "backups", "--tie-order", "restored-first")
         assert cluster.get_api().get_timeline("ties", consistency="strong")["events"] == ties
 
 

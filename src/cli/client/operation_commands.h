@@ -19,6 +19,7 @@ struct SubmitOptions {
   bool is_dry_run = false;
   bool allows_data_loss = false;
   bool allows_other_tzdata = false;
+  std::string tie_order;
   bool should_wait = false;
 };
 

@@ -43,6 +43,7 @@ Task<> SalvageEntry(Runtime& runtime, HttpClient& client, std::string target,
   Json body = {
       {"node", FormatCell(entry, "node")}, {"id", entry_id}, {"job", GenerateJobId(runtime)}};
   if (options.allows_foreign) body["allow_foreign"] = true;
+  if (!options.tie_order.empty()) body["tie_order"] = options.tie_order;
   std::set<std::string> run_ids;
   bool may_have_missed_run = false;
   const auto is_finished = [&](const Json& progress) {

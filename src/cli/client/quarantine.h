@@ -13,6 +13,7 @@ struct QuarantineOptions {
   std::optional<std::string> entry_id;   // Empty: every entry.
   bool is_all = false;                   // A purge needs either this or entry_id.
   bool allows_foreign = false;
+  std::string tie_order;
   bool allows_data_loss = false;
 };
 

@@ -87,6 +87,7 @@ void AddBackupCommands(CommandSet& commands) {
   restore.add_option("name", options.backup_name, "Backup; by default, the latest");
   restore.add_flag("--allow-other-tzdata", options.allows_other_tzdata,
                    "Proceed although the cluster has converted local times with other rules");
+  AddTieOrderFlag(restore, options.tie_order);
   AddAcceptLossCommand(commands);
 }
 

@@ -8,6 +8,8 @@ namespace waybill {
 // Adds --api-key-file. The file is read once, so it may be a pipe.
 void AddApiKeyFlag(CLI::App& command, std::string& key_text);
 
+void AddTieOrderFlag(CLI::App& command, std::string& tie_order);
+
 // Adds a command that runs run(options, format). Options has a ConnectionOptions member.
 template <typename Options>
 CLI::App& AddClientCommand(CommandSet& commands, const std::string& name,

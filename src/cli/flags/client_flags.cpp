@@ -64,6 +64,7 @@ void AddRepairCommands(CommandSet& commands) {
       "restore", "Insert the rows that verify, and keep the entries", RunQuarantineRestore);
   restore->add_flag("--allow-foreign", options.allows_foreign,
                     "Also insert rows that belong, or may belong, to another cluster");
+  AddTieOrderFlag(*restore, options.tie_order);
   CLI::App* const purge = add_command("purge", "Delete entries permanently", RunQuarantinePurge);
   purge->add_flag("--all", options.is_all, "Delete every entry")->excludes("id");
   purge->add_flag("--allow-data-loss", options.allows_data_loss,

@@ -6,6 +6,13 @@
 
 namespace waybill {
 
+void AddTieOrderFlag(CLI::App& command, std::string& tie_order) {
+  command
+      .add_option("--tie-order", tie_order,
+                  "Which events with equal times were written first, if a restore has asked")
+      ->check(CLI::IsMember({"restored-first", "stored-first"}));
+}
+
 void AddApiKeyFlag(CLI::App& command, std::string& key_text) {
   const auto read_file = [&key_text](const std::string& path) {
     const StatusOr<std::string> text = ReadKeyFile(path);

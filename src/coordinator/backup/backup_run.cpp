@@ -123,6 +123,7 @@ proto::BackupTaskRequest BackupRun::MakeRequest(proto::BackupTaskKind kind) cons
   request.set_start_version(progress_.start_version());
   request.set_is_expiry_held(true);
   request.set_allows_other_tzdata(spec_.allows_other_tzdata());
+  request.set_tie_order(spec_.tie_order());
   return request;
 }
 

@@ -27,6 +27,7 @@ bool AreSpecsEqual(const proto::OperationSpec& left, const proto::OperationSpec&
          left.target_node_name() == right.target_node_name() &&
          left.directory() == right.directory() && left.backup_name() == right.backup_name() &&
          left.allows_other_tzdata() == right.allows_other_tzdata() &&
+         left.tie_order() == right.tie_order() &&
          std::ranges::is_permutation(left.shard_ids(), right.shard_ids());
 }
 

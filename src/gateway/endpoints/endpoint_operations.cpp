@@ -8,6 +8,7 @@
 #include "gateway/json/settings_json.h"
 #include "gateway/read_request.h"
 #include "gateway/removal_check.h"
+#include "gateway/tie_order_parameter.h"
 #include "manifest/used_offsets.h"
 #include "router/routing.h"
 
@@ -83,6 +84,11 @@ StatusOr<proto::SubmitOperationRequest> ReadSubmitRequest(EndpointCall& call) {
     RETURN_IF_ERROR(call.router.GetTopology()->CheckFeature(kOffsetImportFeature));
     spec.set_allows_other_tzdata(true);
   }
+  ASSIGN_OR_RETURN(const proto::TieOrder tie_order, GetTieOrder(call));
+  if (tie_order != proto::TIE_ORDER_UNSPECIFIED && spec.kind() != proto::OPERATION_KIND_RESTORE) {
+    return absl::InvalidArgumentError(R"(only restore takes "tie_order")");
+  }
+  spec.set_tie_order(tie_order);
   ASSIGN_OR_RETURN(const size_t is_dry_run, parameters.GetChoice("dry_run", {"false", "true"}));
   request.set_is_dry_run(is_dry_run == 1);
   const std::string* const request_id = parameters.FindValue("request_id");

@@ -11,6 +11,7 @@
 #include "gateway/json/repair_json.h"
 #include "gateway/read_request.h"
 #include "gateway/shard_lookup.h"
+#include "gateway/tie_order_parameter.h"
 #include "manifest/lookup_errors.h"
 #include "runtime/task_group.h"
 
@@ -51,6 +52,8 @@ EndpointResult SalvageEntry(EndpointCall& call, bool should_insert) {
   CO_ASSIGN_OR_RETURN(const uint64_t job_id, GetJobId(call));
   CO_ASSIGN_OR_RETURN(const size_t allows_foreign,
                       call.parameters.GetChoice("allow_foreign", {"false", "true"}));
+  CO_ASSIGN_OR_RETURN(const proto::TieOrder tie_order, GetTieOrder(call));
+  request.set_tie_order(tie_order);
   request.set_job_id(job_id);
   request.set_should_insert(should_insert);
   request.set_allows_foreign(allows_foreign == 1);

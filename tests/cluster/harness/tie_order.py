@@ -74,11 +74,11 @@ def accept_loss_of_all_parts(cluster):
     cluster.wait_until_healthy()
 
 
-def roll_back_accepted_loss(cluster, tmp_path):
+def roll_back_accepted_loss(cluster, tmp_path, should_recover=True):
     """Leave the first batch only in the cluster, and the second one only in a backup."""
     save_merged_events(cluster, BATCHES[0])
     save_snapshot(cluster, tmp_path)
     accept_loss_of_all_parts(cluster)
     cluster.get_api().save_events(BATCHES[1])
     run_operation(cluster, "backup", tmp_path / "backups")
-    restore_snapshot(cluster, tmp_path)
+    restore_snapshot(cluster, tmp_path, should_recover)
