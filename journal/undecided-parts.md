@@ -65,14 +65,21 @@ the highest of them. That is the worst loss that nothing can notice. It then rea
 first moment, with one replica absent or another power loss. The mutations `no_undecided_part_wait` and
 `no_log_suspicion` each make a read lack an event.
 
+## Full disks
+
+A replica on a full disk deleted the inputs of a merge even if its journal could not be synced. If the log
+then lost the inputs' commits, the rows were only in a quarantined merge output, and reads lacked them in all eight
+seeds of `OldLogAfterMergesBesideFullJournals`. Keeping only the insert parts turned that into a refusal,
+because the old log also lists merge outputs that a later merge had replaced. Such a replica now keeps every unexpired
+part that has left its manifest until the journal is synced. It still deletes expired parts, abandoned outputs, and parts that an
+earlier run had retired. Reinserting unlisted merge outputs would also work, but each restart of all coordinators
+would wait for files of up to 128 MiB.
+
 ## Left
 
 - The token of a write whose record is lost is refused until `recover --force`, although its events are back.
 - If an undecided row cannot be inserted on two replicas, because the disks are full or it overlaps a part
   without a copy, the whole shard waits for space or for `accept-loss`.
-- On a full disk, a replica deletes the inputs of a merge even if its journal cannot be synced. If both
-  holders do that and the log then loses the inputs' commits too, the rows are only in a quarantined merge output,
-  and need `recover --force`. This is from reading; no test has produced it.
 - A forked member that was paused still answers reads for a second or two. Removing it at the resume would
   not help: etcd serves a local read without its peers, and a running member accepts appends before any launcher
   can commit the removal. A coordinator that has read such a record is a true witness of a lost one, and

@@ -27,6 +27,7 @@ struct UnlistedPart {
   std::vector<PartId> inputs;
   // False if this process skipped edits, one of which may have committed the part.
   bool has_seen_all_edits = true;
+  bool was_listed = false;     // In this run.
   bool is_reinserted = false;  // Since the shard became unconfirmed.
 };
 

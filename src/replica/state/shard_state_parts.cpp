@@ -18,7 +18,9 @@ void ShardState::ListPart(const ManifestEntry& entry) {
 
 void ShardState::RetirePart(PartId id) {
   entry_digest_ -= HashPartId(id);
-  if (context_.store.HasPart(id)) unlisted_parts_[id] = {.entry = index_.FindPart(id)->entry};
+  if (context_.store.HasPart(id)) {
+    unlisted_parts_[id] = {.entry = index_.FindPart(id)->entry, .was_listed = true};
+  }
   SetIncomplete(*index_.FindPart(id), false);
   index_.ErasePart(id);
 }

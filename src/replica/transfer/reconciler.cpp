@@ -92,13 +92,22 @@ void Reconciler::DeleteRetiredParts(const std::vector<PartId>& ids) {
   if (!unsynced_ids.empty()) tasks_.Spawn(SyncRetirements(std::move(unsynced_ids)));
 }
 
-// On a full disk the deletion follows a failed sync too, because it may be what frees the space.
+// On a full disk, a part that no manifest of this run needs is deleted after a failed sync too,
+// because that may be what frees the space. A merge's inputs stay: the log may lose the merge.
 Task<> Reconciler::SyncRetirements(std::set<PartId> ids) {
   is_syncing_journal_ = true;
   co_await SleepFor(context_.runtime.clock, 0s);  // The caller has yet to wait for the signal.
   const bool is_synced =
       co_await state_.GetJournal()->Sync(context_.GetTime() + kJournalSyncTimeout);
-  if (is_synced || context_.store.GetDiskSpace().IsFull() || state_.GetJournal()->IsOutOfSpace()) {
+  const bool is_full =
+      context_.store.GetDiskSpace().IsFull() || state_.GetJournal()->IsOutOfSpace();
+  const auto needs_sync = [&](PartId id) {
+    const auto part = state_.GetUnlistedParts().find(id);
+    return !is_full || (part != state_.GetUnlistedParts().end() && part->second.was_listed &&
+                        !part->second.entry.part.IsExpired(state_.GetCutoff()));
+  };
+  if (!is_synced) std::erase_if(ids, needs_sync);
+  if (!ids.empty()) {
     deletable_parts_ = std::move(ids);
   } else {
     co_await SleepFor(context_.runtime.clock, kLongRetryDelay);

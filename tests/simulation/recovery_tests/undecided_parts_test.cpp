@@ -1,6 +1,8 @@
 // The log loses the commits that no node remembers, so no position shows the loss.
 #include "manifest/log_record.h"
+#include "simulation/cluster/disk_inspector.h"
 #include "simulation/recovery_tests/recovery_fixture.h"
+#include "storage/layout.h"
 
 namespace waybill {
 namespace {
@@ -139,6 +141,27 @@ TEST_P(UndecidedPartsTest, OldLogAfterThePowerLossOfASite) {
     for (Server* node : cluster_.GetNodes()) StartServer(*node);
     WaitUntilReady();
   }
+  FinishTest();
+}
+
+// No journal shows the merges, whose outputs a restart quarantines.
+TEST_P(UndecidedPartsTest, OldLogAfterMergesBesideFullJournals) {
+  const auto set_full_path_prefix = [this](const std::string& prefix) {
+    for (Server* node : cluster_.GetNodes()) {
+      node->process.GetDisk().GetOptions().full_path_prefix = prefix;
+    }
+  };
+  before_outage_ = [&] {
+    set_full_path_prefix(JoinPath(kDataDirectory, kManifestsDirectoryName));
+    RunFor(6s);
+  };
+  std::vector<Server*> servers = cluster_.GetNodes();
+  std::ranges::copy(cluster_.GetCoordinators(), std::back_inserter(servers));
+  LoseUnwitnessedRecords(servers);
+  set_full_path_prefix("");
+  for (Server* coordinator : cluster_.GetCoordinators()) StartServer(*coordinator);
+  ExpectCompleteReads(/*should_interrupt=*/false);
+  WaitUntilReady();
   FinishTest();
 }
 

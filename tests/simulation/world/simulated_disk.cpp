@@ -111,7 +111,9 @@ class SimulatedDisk::Handle final : public File {
     RETURN_IF_ERROR(disk_.BeginMutation(path_));
     const uint64_t end = offset + bytes.size();
     const uint64_t size = inode_->cached.size();
-    if (end > size && disk_.GetUsedBytes() + (end - size) > disk_.options_.capacity_bytes) {
+    const std::string& full_path_prefix = disk_.options_.full_path_prefix;
+    if ((end > size && disk_.GetUsedBytes() + (end - size) > disk_.options_.capacity_bytes) ||
+        (!full_path_prefix.empty() && path_.starts_with(full_path_prefix))) {
       disk_.scheduler_.IncrementCounter("disk.full");
       return MakeError(StatusCode::kResourceExhausted, "{}: {}", path_, kFullMessage);
     }

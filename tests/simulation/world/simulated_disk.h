@@ -19,6 +19,8 @@ struct DiskOptions {
   double io_error_probability = 0;
   // Unless it is OK, each blocking read fails with it.
   Status read_error;
+  // Unless it is empty, each write to a file whose path starts with it fails as on a full disk.
+  std::string full_path_prefix;
 };
 
 // What a power loss does to unsynced data and directory entries.
