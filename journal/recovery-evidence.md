@@ -53,3 +53,17 @@ would ignore the flag and insert.
 
 The first process test for the second fault used a split, and passed on release 1: the journals did not tie, because
 the selector estimates the rows of a straddling part. Merging the halves again gives the exact tie.
+
+## Evidence that outlives a coordinator
+
+With both holders on old copies and an empty etcd, only a coordinator knew of a write, and only until its restart.
+
+| option | verdict |
+|---|---|
+| Store the log position. | Registrations and merges raise it, so it cannot tell a lost write from a journal's unsynced tail. |
+| Sync before each acknowledgement. | It adds a sync to the commit path. |
+| Keep it in the etcd member's directory. | The remedy for a corrupt log erases that. |
+| **Store each shard's last insert in the background.** | Chosen. At most five overwrites and syncs a second; `recover` applies the check that it had for running coordinators. |
+
+What remains is a write that no surviving disk has recorded: all coordinators stopped within 200 ms of it, or
+their directories are old copies too.

@@ -1,1 +1,1 @@
-waybill_add_layer(coordinator waybill_coordinator_client waybill_etcd waybill_metrics)
+waybill_add_layer(coordinator waybill_coordinator_client waybill_etcd waybill_metrics waybill_storage)

@@ -4,6 +4,7 @@
 #include "coordinator/failover/handover.h"
 #include "coordinator/failover/role_mover.h"
 #include "coordinator/failover/standby_monitor.h"
+#include "coordinator/last_insert_store.h"
 #include "coordinator/offline_finalize.h"
 #include "coordinator/operations/operation_handler.h"
 #include "coordinator/recovery_handler.h"
@@ -31,7 +32,8 @@ class Coordinator::Implementation {
         follower_(runtime, log, options_.retained_edits_per_shard,
                   {.on_topology_change = [this] { HandleTopologyChange(); },
                    .on_divergence = [this] { recovery_handler_.StartFreeze(); },
-                   .on_fatal_error = std::move(on_fatal_error)}),
+                   .on_fatal_error = std::move(on_fatal_error),
+                   .on_state_change = [this] { last_insert_store_.ObserveState(); }}),
         appender_(runtime, log, follower_, options_),
         dispatcher_(runtime, follower_, appender_, rpc_, options_.advertised_address),
         handover_(runtime, follower_, appender_, rpc_),
@@ -52,6 +54,7 @@ class Coordinator::Implementation {
         operation_handler_(runtime, follower_.GetState(), dispatcher_, handler_, topology_changer_,
                            operation_driver_, node_tracker_, retention_driver_),
         recovery_handler_(runtime, log, follower_, options_.advertised_address),
+        last_insert_store_(runtime, follower_.GetState(), options_.data_directory),
         server_(runtime) {}
 
   Status Start() {
@@ -92,6 +95,7 @@ class Coordinator::Implementation {
     AddIdentifyMethod(server_, identity_);
     operation_handler_.AddMethods(server_);
     recovery_handler_.AddMethods(server_);
+    last_insert_store_.Start(server_);
     standby_monitor_.AddMethods(server_);
     host_monitor_.AddMethods(server_);
     role_mover_.AddMethods(server_);
@@ -260,6 +264,7 @@ class Coordinator::Implementation {
   RequestHandler handler_;
   OperationHandler operation_handler_;
   RecoveryHandler recovery_handler_;
+  LastInsertStore last_insert_store_;
   RpcServer server_;
   TaskScope tasks_;
 };

@@ -17,6 +17,7 @@ struct CoordinatorOptions {
   std::string rack;
   std::string listen_address;
   std::string advertised_address;
+  std::string data_directory;  // Of LastInsertStore.
   ProbeOptions probe;
   // The least time between the starts of two appends. Each append costs etcd the same CPU time,
   // however many commands it carries.

@@ -1,9 +1,9 @@
 #include "coordinator/recovery_handler.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "common/version.h"
+#include "coordinator/last_insert_store.h"
 #include "manifest/accepted_loss.h"
 
 namespace waybill {
@@ -27,19 +27,10 @@ Status CheckRecoveryRecord(const proto::LogRecord& record, size_t byte_count, Lo
 }
 
 void AddLastInserts(const ClusterState& state, proto::InspectLogResponse& response) {
-  // A recovery does not look for an expired part, which would hide the loss of an earlier insert.
-  const auto is_unexpired = [&](const ManifestEntry& entry) {
-    return !entry.part.IsExpired(state.GetTopology()->GetCutoff());
-  };
   for (const proto::Shard& shard : state.GetTopology()->GetMessage().shards()) {
-    auto entries = state.FindShard(shard.id())->GetManifest().GetEntries() | std::views::values |
-                   std::views::filter(is_unexpired);
-    // A restoring shard has acknowledged no write in its epoch.
-    if (entries.empty() || !shard.restoring_replica_ids().empty()) continue;
-    const auto get_last_version = [](const ManifestEntry& entry) {
-      return entry.insert_versions.last;
-    };
-    ToProto(*std::ranges::max_element(entries, {}, get_last_version), response.add_last_inserts());
+    if (const ManifestEntry* entry = FindLastInsert(state, shard)) {
+      ToProto(*entry, response.add_last_inserts());
+    }
   }
 }
 

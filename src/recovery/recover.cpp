@@ -7,6 +7,7 @@
 
 #include "common/version.h"
 #include "coordinator_client/coordinator_client.h"
+#include "coordinator_client/last_inserts_method.h"
 #include "coordinator_client/process_probe.h"
 #include "manifest/pending_parts.h"
 #include "manifest/quorum.h"
@@ -272,15 +273,20 @@ class Recovery {
                        count < plan_.losses.size() ? "; ..." : "");
   }
 
+  std::set<std::string> ListCoordinatorAddresses(const proto::Topology& topology) const {
+    std::set<std::string> addresses(options_.coordinator_addresses.begin(),
+                                    options_.coordinator_addresses.end());
+    for (const proto::Process& process : topology.processes()) {
+      if (process.role() == proto::ROLE_COORDINATOR) addresses.insert(process.rpc_address());
+    }
+    return addresses;
+  }
+
   // The coordinator that answered with log may have restarted, while another still has its state.
   Task<> InspectCoordinators(const proto::InspectLogResponse& log) {
     logs_.clear();
     AddLog(log);
-    std::set<std::string> addresses(options_.coordinator_addresses.begin(),
-                                    options_.coordinator_addresses.end());
-    for (const proto::Process& process : log.topology().processes()) {
-      if (process.role() == proto::ROLE_COORDINATOR) addresses.insert(process.rpc_address());
-    }
+    std::set<std::string> addresses = ListCoordinatorAddresses(log.topology());
     addresses.erase(log.header().rpc_address());
     TaskGroup inspections;
     for (const std::string& address : addresses) inspections.Spawn(InspectCoordinator(address));
@@ -319,8 +325,26 @@ class Recovery {
     const Topology topology(std::move(message));
     head_order_version_ = survey.GetHighestOrderVersion();
     ReportProgress("verifying the parts that only some replicas have");
-    CO_ASSIGN_OR_RETURN(plan_, co_await replica_survey_.PlanManifests(topology, logs_));
+    std::vector<proto::InspectLogResponse> logs = logs_;
+    TaskGroup requests;
+    for (const std::string& address : ListCoordinatorAddresses(topology.GetMessage())) {
+      requests.Spawn(AddStoredInserts(address, topology.GetClusterId(), logs));
+    }
+    co_await requests.WaitForAll();
+    CO_ASSIGN_OR_RETURN(plan_, co_await replica_survey_.PlanManifests(topology, logs));
     co_return topology.GetMessage();
+  }
+
+  // Adds what the coordinator has seen commit in any of its runs.
+  Task<> AddStoredInserts(std::string address, ClusterId cluster_id,
+                          std::vector<proto::InspectLogResponse>& logs) {
+    const auto inserts = co_await RetryCall(clock_, kInspectionRetryTimeout, [&] {
+      return rpc_.Call(kGetLastInsertsMethod, {address}, proto::GetLastInsertsRequest(),
+                       kInspectionTimeout);
+    });
+    if (inserts.ok() && inserts->cluster_id() == cluster_id) {
+      *logs.emplace_back().mutable_last_inserts() = inserts->entries();
+    }
   }
 
   Task<Status> WriteEpoch(const proto::InspectLogResponse& log, const Topology& topology) {

@@ -158,6 +158,19 @@ StatusOr<std::shared_ptr<TlsContext>> LoadHttpTls(TlsReloader& reloader, const N
       {.is_mutual = false});
 }
 
+// A config file of release 3 names none. systemd and `waybill local` set STATE_DIRECTORY.
+std::string GetDefaultDataDirectory(const CoordinatorOptions& options) {
+  const auto get_variable = [](const char* name) -> std::string {
+    const char* const value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
+    return value == nullptr ? "" : value;
+  };
+  std::string directory = get_variable("STATE_DIRECTORY");
+  if (!directory.empty()) return directory.substr(0, directory.find(':'));
+  directory = get_variable("XDG_STATE_HOME");
+  if (directory.empty()) directory = get_variable("HOME") + "/.local/state";
+  return fmt::format("{}/waybill/coordinator-{}", directory, options.advertised_address);
+}
+
 // Returns whether the caller must run the node again. execve and exit wait for every thread, and no
 // signal interrupts a write to a frozen file system.
 StatusOr<bool> RunNodeOnLoop(EventLoop& loop, const NodeConfig& config,
@@ -248,12 +261,14 @@ Status RunCoordinator(CoordinatorConfig config) {
                    ResolveAdvertisedAddress("--listen", options.listen_address, "--advertise",
                                             options.advertised_address));
   RETURN_IF_ERROR(config.security.CheckListener("--listen", options.listen_address));
+  if (options.data_directory.empty()) options.data_directory = GetDefaultDataDirectory(options);
   RETURN_IF_ERROR(ValidateEtcdEndpoints(config.etcd_endpoints, config.security.UsesTls()));
   ASSIGN_OR_RETURN(LogWriter* const log_writer, PrepareProcess(options.name, config.log));
   LogInfo("starting the coordinator",
           {{"version", GetBinaryVersion()},
            {"pid", getpid()},
            {"rpc_address", options.advertised_address},
+           {"data_dir", options.data_directory},
            {"etcd", fmt::to_string(fmt::join(config.etcd_endpoints, ","))}});
 
   std::jthread exit_timer;

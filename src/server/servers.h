@@ -24,7 +24,8 @@ struct NodeConfig {
 };
 
 struct CoordinatorConfig {
-  // An empty advertised_address is derived from the listen address.
+  // An empty advertised_address is derived from the listen address, and an empty data_directory
+  // from the environment.
   CoordinatorOptions options{.listen_address = "127.0.0.1:7402"};
   std::vector<std::string> etcd_endpoints;
   ServerSecurity security;

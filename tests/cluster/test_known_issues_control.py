@@ -9,10 +9,6 @@ from harness.etcd_delays import delay_etcd_syncs
 from harness.etcd_forks import RELAUNCH_MESSAGE, start_forked_member
 from harness.events import make_batch
 from harness.known_issues import expect_known_issue, mark_known_issue
-from harness.log_rollback import (
-    CONTROL_NAMES,
-    roll_back_both_holders,
-)
 from harness.single_shard import NODE_NAMES, save_merged_part
 from harness.waiting import wait_until
 
@@ -73,15 +69,3 @@ def test_connection_of_an_etcd_client_ends_when_its_certificate_expires(new_clus
         timeout_seconds = expiry_time + 5 - time.time()
         with expect_known_issue():
             wait_until(lambda: not is_etcd_answering(stream), "a disconnection", timeout_seconds)
-
-
-@mark_known_issue("the disks equal those of a cluster that never had the write")
-def test_recover_notices_two_old_copies_after_a_restart_of_all_coordinators(new_cluster, tmp_path):
-    cluster = new_cluster
-    cluster.bring_up("--shards", 1)
-    roll_back_both_holders(cluster, tmp_path)
-    cluster.kill_processes(*CONTROL_NAMES)
-    erase_etcd(cluster)
-    cluster.start_processes(*CONTROL_NAMES[3:], *NODE_NAMES)
-    with expect_known_issue():
-        assert cluster.run_command("recover", expected_exit_code=None).returncode == 1

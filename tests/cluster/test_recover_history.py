@@ -227,6 +227,17 @@ def test_recover_notices_that_both_holders_are_old_copies(cluster, tmp_path):
     assert cluster.get_api().count_events() == 1
 
 
+def test_recover_notices_two_old_copies_after_a_restart_of_all_coordinators(cluster, tmp_path):
+    roll_back_both_holders(cluster, tmp_path)
+    cluster.kill_processes(*CONTROL_NAMES)
+    erase_etcd(cluster)
+    cluster.start_processes(*CONTROL_NAMES[3:], *NODE_NAMES)
+    assert "old copies" in cluster.run_command("recover", expected_exit_code=1).stderr
+    assert "accepting a loss" in cluster.run_command("recover", "--allow-data-loss").stderr
+    cluster.wait_until_healthy()
+    cluster.run_command("recover", "--force")  # The accepted loss is not reported again.
+
+
 def test_recover_restores_an_insert_that_no_journal_lists(cluster, tmp_path):
     roll_back_both_holders(cluster, tmp_path, "manifests")
     erase_etcd(cluster)

@@ -125,6 +125,9 @@ void AddCoordinatorCommand(CommandSet& commands) {
   commands.AddConfigFlag(command, {"--name", "--rack", "--etcd"});
   command.add_option("--name", options.name, "Name that is unique in the cluster");
   command.add_option("--rack", options.rack, "Failure domain");
+  command.add_option("--data-dir", options.data_directory,
+                     "Directory for the last inserts, which `recover` checks; by default "
+                     "$STATE_DIRECTORY, or one in $XDG_STATE_HOME");
   AddDurationFlag(command, "--append-interval-ms", options.min_append_interval, 1ms, 0,
                   "Least time between the starts of two appends to etcd");
   command

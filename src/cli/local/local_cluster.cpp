@@ -365,6 +365,10 @@ StatusOr<SpawnOptions> LocalCluster::BuildSpawnOptions(const LocalProcess& proce
     RETURN_IF_ERROR(FindEtcd().status());
     environment.push_back(fmt::format("{}={}", kPidFileVariable, GetPidPath(process)));
   }
+  // The coordinator of release 3 has no --data-dir. getenv returns the first match.
+  if (process.role == ProcessRole::kCoordinator) {
+    environment.insert(environment.begin(), "STATE_DIRECTORY=" + GetDataDirectory(process));
+  }
   ASSIGN_OR_RETURN(std::string executable_path, FindWaybill(process.binary_path));
   ASSIGN_OR_RETURN(std::vector<std::string> arguments, BuildArguments(process));
   return SpawnOptions{.executable_path = std::move(executable_path),

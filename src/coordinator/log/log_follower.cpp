@@ -135,6 +135,7 @@ void LogFollower::AdvanceState(absl::FunctionRef<Status()> change) {
   last_record_time_ = runtime_.clock.GetTime();
   if (state_.GetHistoryId() != previous_history_id) run_start_time_ = last_record_time_;
   if (state_.GetTopology() != previous_topology) callbacks_.on_topology_change();
+  callbacks_.on_state_change();
 }
 
 void LogFollower::CheckHead(LogHead head) {

@@ -23,6 +23,7 @@ class LogFollower {
     std::function<void()> on_divergence;
     // The log is corrupt, or needs a newer binary.
     std::function<void(Status)> on_fatal_error;
+    std::function<void()> on_state_change = [] {};
   };
 
   LogFollower(Runtime& runtime, CoordinationLog& log, size_t retained_edits_per_shard,
