@@ -216,3 +216,17 @@ def test_shard_is_not_unconfirmed_before_the_heartbeat_timeout(new_cluster):
         cluster.start_processes(*coordinator_names)
         down_nodes = [node for node in first_status.result()["nodes"] if node["state"] == "down"]
     assert min(node["down_seconds"] or 0 for node in down_nodes) >= 2
+
+
+@pytest.mark.parametrize("flags", [[], ["--force-start"]], ids=["launcher", "etcd"])
+def test_etcd_member_without_a_leader_since_its_start_is_not_down(cluster, flags):
+    def has_states(*expected_states):
+        members = cluster.run_json_command("status", expected_exit_code=None)["etcd_members"]
+        states = {member["member_name"]: member["state"] for member in members}
+        return [states.get(f"etcd-{index}") for index in range(3)] == list(expected_states)
+
+    wait_until(lambda: has_states("up", "up", "up"), "the states of the etcd members")
+    cluster.kill_processes("etcd-0", "etcd-1", "etcd-2")
+    wait_until(lambda: has_states("down", "down", "down"), "the absence of the etcd members")
+    cluster.run_command("local", "start", "etcd-2", *flags)
+    wait_until(lambda: has_states("down", "down", "no_quorum"), "the state of etcd-2")

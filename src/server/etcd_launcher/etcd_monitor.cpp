@@ -9,6 +9,7 @@
 #include "etcd/etcd_admin.h"
 #include "http/http_client.h"
 #include "runtime/task_group.h"
+#include "server/etcd_launcher/peer_probe.h"
 
 namespace waybill {
 namespace {
@@ -93,17 +94,32 @@ Task<> EtcdMonitor::PollMember(std::string endpoint, Member& member) {
   Clock& clock = runtime_.clock;
   for (TimePoint down_time = TimePoint::max();;) {
     const auto list = co_await CommitThroughMember(endpoint);
-    member.lacks_leader = GetReason(list.status()) == ErrorReason::kNoEtcdLeader;
     if (list.ok()) {
       down_time = TimePoint::max();
       member.is_up = true;
+      member.is_running.reset();
       RecordNames(*list);
     } else {
       down_time = std::min(down_time, clock.GetTime() + kMinDownDuration);
       if (clock.GetTime() >= down_time) member.is_up = false;
+      if (!HasQuorum() && member.probe.IsEmpty()) member.probe.Spawn(ProbeProcess(member));
     }
     co_await SleepFor(clock, list.ok() ? kPollInterval : kRetryDelay);
   }
+}
+
+// Until its first leader, etcd answers only at its peer address. So does a launcher that waits.
+Task<> EtcdMonitor::ProbeProcess(Member& member) {
+  if (member.peer_url.empty()) co_return;
+  const std::set<std::string> peer_urls = {member.peer_url};
+  const EtcdPeers peers = co_await ProbePeers(runtime_, tls_, peer_urls);
+  member.is_running = peers.begin()->second.directory || peers.begin()->second.members;
+  co_await SleepFor(runtime_.clock, kLinkRetryDelay);
+}
+
+bool EtcdMonitor::HasQuorum() const {
+  const auto is_up = [](const auto& entry) { return entry.second.is_up.value_or(false); };
+  return size_t(std::ranges::count_if(members_, is_up)) > members_.size() / 2;
 }
 
 Task<StatusOr<etcd::MemberListResponse>> EtcdMonitor::CommitThroughMember(std::string endpoint) {
@@ -230,21 +246,22 @@ void EtcdMonitor::RecordNames(const etcd::MemberListResponse& list) {
       if (!GetClientUrl(listed).ends_with("//" + endpoint)) continue;
       member.name = listed.name();
       member.id = listed.id();
+      member.peer_url = GetPeerUrl(listed);
     }
   }
 }
 
 void EtcdMonitor::AddClusterStatus(proto::ClusterStatusResponse& status) const {
-  const size_t up_count = std::ranges::count_if(
-      members_, [](const auto& entry) { return entry.second.is_up.value_or(false); });
-  const bool has_quorum = up_count > members_.size() / 2;
+  const bool has_quorum = HasQuorum();
   for (const auto& [endpoint, member] : members_) {
     proto::EtcdMemberStatus& entry = *status.add_etcd_members();
     entry.set_endpoint(endpoint);
     entry.set_name(member.name);
     entry.set_is_up(member.is_up.value_or(false));
-    entry.set_is_unknown(!member.is_up.has_value());
-    entry.set_lacks_quorum(!has_quorum && member.is_up == false && member.lacks_leader);
+    const bool needs_probe = !has_quorum && member.is_up == false && !member.peer_url.empty();
+    entry.set_is_unknown(!member.is_up.has_value() ||
+                         (needs_probe && !member.is_running.has_value()));
+    entry.set_lacks_quorum(needs_probe && member.is_running.value_or(false));
     for (const auto& [peer_endpoint, peer] : members_) {
       if (!IsConnected(member, peer)) entry.add_disconnected_endpoints(peer_endpoint);
     }

@@ -40,14 +40,18 @@ class EtcdMonitor {
     std::string name;
     uint64_t id = 0;
     std::optional<bool> is_up;
-    bool lacks_leader = false;  // It runs, and has refused the last commit for that reason.
+    std::string peer_url;
+    std::optional<bool> is_running;                 // Probed only while there is no quorum.
     TimePoint link_sample_time = TimePoint::min();  // When the last sample of links was requested.
     PeerLinks links;
+    TaskScope probe;
     TaskScope poll;
   };
 
   Task<> FollowEndpoints();
   Task<> PollMember(std::string endpoint, Member& member);
+  Task<> ProbeProcess(Member& member);
+  bool HasQuorum() const;
   Task<StatusOr<etcd::MemberListResponse>> CommitThroughMember(std::string endpoint);
   // Resolves to whether the member is the leader. Fails unless it can commit.
   Task<StatusOr<bool>> CheckMember(std::string endpoint);
