@@ -29,6 +29,14 @@ Ages are counted in timer intervals, so that a pause of the process is no hang.
 
 ## Limits
 
-- A block that hangs shows only once something reads it, and a failing writer only while it gets requests.
+- A block that hangs shows only once something reads it.
 - A fault can begin right after any approval.
-- An etcd member that has had no leader since its start answers no call, and is shown as `down`.
+
+## Idle writers and leaderless members
+
+A periodic probe commit was rejected on paper: it would store a part in every idle shard, and still miss both known
+faults, because a new event reads no stored part. The only step of a write that no probe repeated was the duplicate
+check's buffered read, so the disk probe now makes one, and keeps its error.
+
+Until its first leader, etcd answers only at its peer address, as does a waiting launcher. The coordinators call that
+address while there is no quorum, instead of reading the text of etcd's error.

@@ -54,6 +54,9 @@ Status ProbePartFile(FileSystem& file_system, const std::string& path, uint64_t 
   ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
   std::array<char, 1> byte{};
   RETURN_IF_ERROR(file->ReadAt(0, byte, ReadMode::kBlocking));
+  // As a duplicate check reads it.
+  ASSIGN_OR_RETURN(const auto buffered_file, file_system.OpenFile(path, OpenMode::kRead));
+  RETURN_IF_ERROR(buffered_file->ReadAt(0, byte, ReadMode::kBlocking));
   return file->ReadAt(ComputeChecksum(path, seed) % std::max<uint64_t>(size, 1), byte,
                       ReadMode::kBlocking);
 }
@@ -78,6 +81,14 @@ bool DiskProbe::IsUnreliable() const {
   if (!pending_call_result_.ok()) return true;
   return is_recurrence_ &&
          (IsFailing() || runtime_.clock.GetTime() < recovery_time_ + probation_time_);
+}
+
+Status DiskProbe::GetPartReadResult() const {
+  if (!pending_call_result_.ok() && read_probe_.finished_count < read_probe_.started_count) {
+    return pending_call_result_;
+  }
+  // A single unreadable file is replaced.
+  return failed_read_count_ >= kTimeoutIntervalCount ? read_result_ : OkStatus();
 }
 
 void DiskProbe::FillReport(bool is_full, proto::HealthReport& report) const {
@@ -147,8 +158,11 @@ Task<> DiskProbe::RunPartReadProbes(std::function<std::string()> select_part_fil
                   seed = read_probe_.started_count] {
       return ProbePartFile(file_system, path, seed);
     };
-    // Only its duration counts. The file may have been merged away, and a damaged one is replaced.
-    (co_await RunOnWorker(runtime_.workers, Lane::kSync, std::move(probe))).IgnoreError();
+    const Status result = co_await RunOnWorker(runtime_.workers, Lane::kSync, std::move(probe));
+    // The file may have been merged away.
+    if (absl::IsNotFound(result)) continue;
+    failed_read_count_ = result.ok() ? 0 : failed_read_count_ + 1;
+    read_result_ = result;
   }
 }
 

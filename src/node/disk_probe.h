@@ -20,6 +20,8 @@ class DiskProbe {
 
   // Why the disk cannot store a part, or OK.
   const Status& GetWriteResult() const { return write_result_; }
+  // Why the reads of part files, which a duplicate check needs, keep failing or hang; or OK.
+  Status GetPartReadResult() const;
   // Whether a call hangs, or the disk is on probation after repeated failures.
   bool IsUnreliable() const;
   // Omits GetWriteResult if is_full, which explains it.
@@ -49,6 +51,8 @@ class DiskProbe {
   Probe read_probe_;
   Signal round_requested_;
   Status write_result_;
+  Status read_result_;
+  int failed_read_count_ = 0;  // In a row.
   Status pending_call_result_;
   // These four describe the latest failure.
   TimePoint failure_time_;

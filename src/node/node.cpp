@@ -318,6 +318,7 @@ class Node::Implementation {
     disk_probe_->FillReport(heartbeat.disk().is_full(), health);
     context_->is_disk_failed = !health.disk_error().empty();
     context_->is_disk_hung = absl::IsDeadlineExceeded(disk_probe_->GetWriteResult());
+    context_->part_read_result = disk_probe_->GetPartReadResult();
     if (!replicas_.GetCoordinatorError().ok()) {
       heartbeat.set_rpc_address(options_.rpc_advertised_address);
     }

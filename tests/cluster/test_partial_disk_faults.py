@@ -149,6 +149,20 @@ def test_status_names_the_error_with_which_every_write_fails(new_cluster, failin
     api.save_events(make_batch(40))
 
 
+@pytest.mark.parametrize("fault", ["error", "hang"])
+def test_idle_shard_is_unwritable_if_no_replica_can_read_its_parts(new_cluster, failing_io, fault):
+    save_merged_part(new_cluster)
+    if fault == "hang":
+        failing_io.start_hanging("read", "*/node-[012]/data/parts/*")
+    else:
+        failing_io.start_failures("read_buffered", "ENOMEM", "*/node-[012]/data/parts/*")
+    problem = wait_until(lambda: get_problems(new_cluster).get("shard_unwritable"), "the outage")
+    assert "cannot read the stored parts" in problem["detail"]
+    assert not new_cluster.get_status()["shards"][0]["writable"]
+    failing_io.stop_failures()
+    wait_until(lambda: new_cluster.get_status()["shards"][0]["writable"], "the end of the outage")
+
+
 def test_stalled_duplicate_check_is_no_outage_after_a_takeover(new_cluster, failing_io):
     api = new_cluster.get_api("node-3")
     save_merged_part(new_cluster)

@@ -98,7 +98,7 @@ Task<> PeerGroup::RefreshPeers() {
 PeerGroup::Standing PeerGroup::ComputeStanding() const {
   if (is_stopping_ || state_.IsLeaving()) return {proto::HEALTH_LEAVING};
   if (context_.GetTime() < degradation_end_ || context_.slowness->IsSlow() ||
-      context_.is_disk_failed) {
+      context_.is_disk_failed || !context_.part_read_result.ok()) {
     return {proto::HEALTH_DEGRADED};
   }
   return {.is_returning_writer_role =

@@ -59,6 +59,7 @@ struct NodeContext {
   LogIndex min_trusted_index = 0;
   bool is_disk_failed = false;  // According to the node's disk probe.
   bool is_disk_hung = false;    // That probe has timed out.
+  Status part_read_result;      // See DiskProbe::GetPartReadResult.
   ReplicaCounters counters;
   LogHistory log_history;
   // The replicas with ReplicaReport.has_deferred_entries: local ones, and as the coordinator lists.

@@ -31,7 +31,9 @@ Task<> WriteMonitor::RunChecks() {
     co_await SleepFor(context_.runtime.clock, kCheckInterval);
     const bool is_pending = oldest_time && oldest_time == get_oldest_time();
     const bool has_failed = std::exchange(has_failed_, false);
-    const bool is_failing = !std::exchange(has_succeeded_, false) && (has_failed || is_pending);
+    const bool has_succeeded = std::exchange(has_succeeded_, false);
+    const bool is_failing = !has_succeeded && (has_failed || is_pending);
+    unsuccessful_interval_count_ = has_succeeded ? 0 : unsuccessful_interval_count_ + 1;
     pending_interval_count_ = is_pending ? pending_interval_count_ + 1 : 0;
     failing_interval_count_ = is_failing ? failing_interval_count_ + 1 : 0;
     state_.SetWriteError(FindWriteError());
@@ -40,9 +42,12 @@ Task<> WriteMonitor::RunChecks() {
 
 Status WriteMonitor::FindWriteError() const {
   constexpr int64_t kSeconds = kTimeoutIntervalCount * kCheckInterval / 1s;
-  if (std::max(pending_interval_count_, failing_interval_count_) < kTimeoutIntervalCount ||
-      peers_.ChooseWriter() != context_.node_id) {
-    return OkStatus();
+  if (peers_.ChooseWriter() != context_.node_id) return OkStatus();
+  if (std::max(pending_interval_count_, failing_interval_count_) < kTimeoutIntervalCount) {
+    if (unsuccessful_interval_count_ < kTimeoutIntervalCount || context_.part_read_result.ok()) {
+      return OkStatus();
+    }
+    return AddContext(context_.part_read_result, "a duplicate check cannot read the stored parts");
   }
   if (pending_interval_count_ >= kTimeoutIntervalCount || last_error_.ok()) {
     return MakeError(StatusCode::kUnavailable, "a write has not ended after {} s", kSeconds);

@@ -7,7 +7,8 @@
 namespace waybill {
 
 // Reports in the shard's state that its writer stores nothing, from the age and the errors of real
-// write requests. Such a writer may still answer every probe and heartbeat.
+// write requests, and without requests from the disk probe. Such a writer may still answer every
+// probe and heartbeat.
 class WriteMonitor {
  public:
   // admission_times are those of the requests in progress, oldest first.
@@ -31,8 +32,9 @@ class WriteMonitor {
   bool has_succeeded_ = false;
   bool has_failed_ = false;
   Status last_error_;
-  int pending_interval_count_ = 0;  // For which the oldest request has been the oldest.
-  int failing_interval_count_ = 0;  // In a row, with requests but without a success.
+  int pending_interval_count_ = 0;       // For which the oldest request has been the oldest.
+  int failing_interval_count_ = 0;       // In a row, with requests but without a success.
+  int unsuccessful_interval_count_ = 0;  // In a row, with or without requests.
   TaskScope tasks_;
 };
 
