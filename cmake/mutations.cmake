@@ -59,6 +59,10 @@ waybill_add_mutation(undated_reply replica peers/coordinator_session.cpp
   "GetClusterClock().ApplyResponse(*response, context_.GetTime())")
 waybill_add_mutation(undated_heartbeat coordinator node_tracker.cpp
   "request.heartbeat_sequence() == 0" "true")
+waybill_add_mutation(gateway_time_only router router.cpp
+  "request.set_horizon_us(kHorizonUs);" "")
+waybill_add_mutation(undetected_stopped_clock coordinator node_tracker.cpp
+  "DetectStoppedClock(request);" "")
 waybill_add_mutation(no_segment_path_check storage segment_file.cpp
   "return CheckPath();" "return OkStatus();")
 waybill_add_mutation(no_write_cutoff replica write/writer.cpp

@@ -36,4 +36,17 @@ The survey among nodes existed for appenders of releases 1 and 2. Release 3 star
 ## Limits
 
 - Release 3 sends no date, so the fix is complete only when all nodes and coordinators are upgraded.
-- A pause that also stops the monotonic clock, as some hypervisors' does, leaves that process's time behind until its next sample.
+
+## Pauses that stop the monotonic clock
+
+No local reading shows such a pause, and it can only make an estimate too low.
+
+| option | result |
+|---|---|
+| Each `latest` waits for a new median | Rejected on paper: a guarded append for each request, and no answer without a coordinator. |
+| Read without a bound, and confirm the time only if an event lies beyond it | Rejected on paper: every shipment with a planned event costs two reads and an append. |
+| The shard's last order stamp as a lower bound | Rejected on paper: a stamp from a wrong median stays in the future for good. |
+| The time travels with the manifest (chosen) | No further message. A bound is never passed on, and the next median drops it. |
+
+The mutations `gateway_time_only` and `undetected_stopped_clock` are the behaviour before. What remains is the limit of
+`bounded` reads: a replica whose clock has stopped and that has received no message since cannot know that it is stale.

@@ -7,9 +7,6 @@
 namespace waybill {
 namespace {
 
-// Well below the five minutes that latest looks ahead.
-constexpr Duration kMaxClockDifference = 1min;
-
 // Returns nothing unless times determine the median of node_count clocks to within a minute.
 // own_time_us decides between the two middle values.
 std::optional<int64_t> ComputeMedianWallTime(std::vector<int64_t> times, size_t node_count,

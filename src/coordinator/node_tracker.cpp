@@ -43,6 +43,13 @@ std::optional<TimePoint> NodeTracker::FindSendTime(const proto::SyncRequest& req
   return TimePoint(request.min_send_time().time_us() * 1us);
 }
 
+void NodeTracker::DetectStoppedClock(const proto::SyncRequest& request) {
+  const bool is_from_future = FindSendTime(request) > clock_.GetTime() + kMaxClockDifference;
+  if (!step_detector_.ConsumeStep() && !is_from_future) return;
+  clock_id_ += 2;
+  for (auto& [node_id, heartbeat] : heartbeats_) heartbeat.wall_clock = {};
+}
+
 void NodeTracker::RecordRegistration(const proto::Process& process,
                                      const proto::RegisterRequest& request) {
   Heartbeat& heartbeat = heartbeats_[process.id()];
@@ -54,6 +61,7 @@ void NodeTracker::RecordRegistration(const proto::Process& process,
 
 void NodeTracker::RecordHeartbeat(const proto::Process& process,
                                   const proto::SyncRequest& request) {
+  DetectStoppedClock(request);
   Heartbeat& heartbeat = heartbeats_[process.id()];
   if (heartbeat.incarnation != process.incarnation()) {
     heartbeat = {.incarnation = process.incarnation()};

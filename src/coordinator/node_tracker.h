@@ -34,7 +34,8 @@ class NodeTracker {
     std::optional<uint64_t> stored_retention_revision;
   };
 
-  explicit NodeTracker(Runtime& runtime) : clock_(runtime.clock), clock_id_(runtime.random() | 1) {}
+  explicit NodeTracker(Runtime& runtime)
+      : clock_(runtime.clock), clock_id_(runtime.random() | 1), step_detector_(runtime.clock) {}
 
   // process is an element of the topology, which bounds the number of entries. Ignores a request
   // that a later heartbeat has superseded.
@@ -72,6 +73,9 @@ class NodeTracker {
     std::string text;
   };
 
+  // Discards the nodes' clocks if request or the wall clock shows that the monotonic clock has
+  // stopped, because their samples then are older than they appear.
+  void DetectStoppedClock(const proto::SyncRequest& request);
   // A lower bound, or nullopt if request has none on this process's clock.
   std::optional<TimePoint> FindSendTime(const proto::SyncRequest& request) const;
   // Whether every node that has ever registered is up.
@@ -80,7 +84,8 @@ class NodeTracker {
   size_t GetMajoritySize(const Topology& topology) const;
 
   Clock& clock_;
-  const uint64_t clock_id_;
+  uint64_t clock_id_;  // Odd. It changes when the monotonic clock is found to have stopped.
+  WallClockStepDetector step_detector_;
   absl::flat_hash_map<NodeId, Heartbeat> heartbeats_;
   absl::flat_hash_map<NodeId, HaltReason> halt_reasons_;
 };

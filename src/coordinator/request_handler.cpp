@@ -333,8 +333,8 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::MakeSyncResponse(
   response.set_is_current(is_current);
   if (request.is_log_suspect()) response.set_log_index(state_.GetIndex());
   const Topology& topology = *state_.GetTopology();
+  FillWallTime(node_tracker_, topology, clock_, response);
   if (request.mode() == proto::SYNC_MODE_PERIODIC) {
-    FillWallTime(node_tracker_, topology, clock_, response);
     for (const proto::ShardCursor& cursor : request.cursors()) {
       AddDeferringReplicas(topology, node_tracker_, cursor.shard_id(), response);
     }

@@ -1,5 +1,7 @@
 #include "coordinator_client/cluster_clock.h"
 
+#include <algorithm>
+
 namespace waybill {
 namespace {
 
@@ -16,6 +18,7 @@ int64_t ClusterClock::GetWallTimeUs() const {
 
 Task<StatusOr<int64_t>> ClusterClock::WaitForTimeUs(ClockEvidence evidence) {
   const auto has_evidence = [this, evidence] {
+    if (has_stepped_ || step_detector_.HasStepped()) return false;
     if (evidence == ClockEvidence::kUndisputed) return !HasConflict();
     return median_time_ && clock_.GetTime() - *median_time_ <= kMaxMedianAge;
   };
@@ -28,7 +31,37 @@ Task<StatusOr<int64_t>> ClusterClock::WaitForTimeUs(ClockEvidence evidence) {
       "nodes and coordinators that are down");
 }
 
+std::optional<int64_t> ClusterClock::GetHighestTimeUs() const {
+  if (!lower_bound_) return GetMedianTimeUs();
+  const Duration age = clock_.GetTime() - lower_bound_->receive_time;
+  return std::max(GetMedianTimeUs(), std::optional(lower_bound_->time_us + age / 1us));
+}
+
+void ClusterClock::AddLowerBound(int64_t time_us) {
+  if (time_us > GetHighestTimeUs()) lower_bound_ = {time_us, clock_.GetTime()};
+}
+
+// The appender notices its own pause only from a heartbeat, so this median may be too low.
+void ClusterClock::AddLowerBounds(const proto::SyncResponse& response, TimePoint request_time) {
+  if (response.has_median_wall_time_us()) AddLowerBound(response.median_wall_time_us());
+  if (response.has_reply_time()) FollowCoordinatorClock(response.reply_time(), request_time);
+}
+
+void ClusterClock::FollowCoordinatorClock(const proto::CoordinatorTime& reply_time,
+                                          TimePoint request_time) {
+  if (coordinator_offset_ && coordinator_offset_->clock_id == reply_time.clock_id()) {
+    // Within this difference the two monotonic clocks have only drifted.
+    const int64_t time_us = reply_time.time_us() + coordinator_offset_->offset_us;
+    if (time_us - kMaxClockDifference / 1us > GetHighestTimeUs()) AddLowerBound(time_us);
+  }
+  if (const std::optional<int64_t> time_us = GetHighestTimeUs()) {
+    const int64_t request_time_us = *time_us - (clock_.GetTime() - request_time) / 1us;
+    coordinator_offset_ = {reply_time.clock_id(), request_time_us - reply_time.time_us()};
+  }
+}
+
 void ClusterClock::FillHeartbeat(proto::SyncRequest& heartbeat) {
+  has_stepped_ |= step_detector_.ConsumeStep();
   heartbeat.set_heartbeat_sequence(++heartbeat_count_);
   // Before the wall clock is read, so that it stays a lower bound if the process pauses here.
   if (reply_time_) {

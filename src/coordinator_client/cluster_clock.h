@@ -22,9 +22,12 @@ enum class ClockEvidence : uint8_t {
 // The cluster's time on a node: the median of all nodes' wall clocks, which neither a minority of
 // wrong clocks nor a paused process can move. Between the appender's replies it advances with the
 // monotonic clock. It is not monotonic itself, and two nodes may differ by a reply's latency.
+//
+// A pause can stop the monotonic clock, and no local reading shows that. The estimate is then too
+// low until the next median. So each message that updates a manifest also supplies a lower bound.
 class ClusterClock {
  public:
-  explicit ClusterClock(Clock& clock) : clock_(clock) {}
+  explicit ClusterClock(Clock& clock) : clock_(clock), step_detector_(clock) {}
 
   // Never waits or fails. Until a coordinator has sent a time, it is the node's own wall clock.
   int64_t GetWallTimeUs() const;
@@ -34,6 +37,16 @@ class ClusterClock {
   // fails with kUnavailable.
   Task<StatusOr<int64_t>> WaitForTimeUs(ClockEvidence evidence);
 
+  // GetWallTimeUs if it derives from a median. It omits the lower bounds, so none can circulate.
+  std::optional<int64_t> GetMedianTimeUs() const {
+    return median_time_ ? time_.GetTimeUs(clock_.GetTime()) : std::nullopt;
+  }
+  // The greatest of GetMedianTimeUs and the lower bounds that have arrived since the last median.
+  std::optional<int64_t> GetHighestTimeUs() const;
+  // time_us is another process's GetMedianTimeUs.
+  void AddLowerBound(int64_t time_us);
+  void AddLowerBounds(const proto::SyncResponse& response, TimePoint request_time);
+
   // Adds the wall clock, and the fields with which the appender orders and dates the heartbeat.
   void FillHeartbeat(proto::SyncRequest& heartbeat);
   // response is a RegisterResponse, or the SyncResponse to a heartbeat. request_time is from before
@@ -41,25 +54,48 @@ class ClusterClock {
   template <typename Response>
   void ApplyResponse(const Response& response, TimePoint request_time) {
     const TimePoint now = clock_.GetTime();
-    if (response.has_reply_time()) {
-      reply_time_ = response.reply_time();
-      receive_time_ = now;
-    }
     if (response.has_median_wall_time_us()) {
       if (time_.AddSample(response.median_wall_time_us(), request_time, now)) {
         median_time_ = request_time;
+        has_stepped_ = false;
+        coordinator_offset_.reset();
+        if (lower_bound_ && lower_bound_->receive_time < request_time) lower_bound_.reset();
       }
-    } else if (!median_time_) {
+    } else if (!median_time_ || has_stepped_) {
       has_provisional_time_ =
           response.has_provisional_wall_time_us() &&
           time_.AddSample(response.provisional_wall_time_us(), request_time, now);
+      has_stepped_ &= !has_provisional_time_;
+    }
+    if (response.has_reply_time()) {
+      reply_time_ = response.reply_time();
+      receive_time_ = now;
+      FollowCoordinatorClock(response.reply_time(), request_time);
     }
     changed_.NotifyAll();
   }
 
  private:
+  struct LowerBound {
+    int64_t time_us = 0;
+    TimePoint receive_time;
+  };
+
+  // The cluster's time is at least offset_us ahead of the coordinator's clock with clock_id.
+  struct CoordinatorOffset {
+    uint64_t clock_id = 0;
+    int64_t offset_us = 0;
+  };
+
+  // The coordinator's monotonic clock measures a pause of this process, also without a median.
+  void FollowCoordinatorClock(const proto::CoordinatorTime& reply_time, TimePoint request_time);
+
   Clock& clock_;
   RemoteClock time_;
+  WallClockStepDetector step_detector_;
+  bool has_stepped_ = false;  // Until the reply to a later heartbeat supplies a time.
+  std::optional<LowerBound> lower_bound_;
+  std::optional<CoordinatorOffset> coordinator_offset_;
   std::optional<TimePoint> median_time_;  // When the last median was requested.
   bool has_provisional_time_ = false;
   std::optional<proto::CoordinatorTime> reply_time_;  // Of the reply that arrived at receive_time_.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "runtime/clock.h"
 
@@ -40,6 +41,31 @@ class RemoteClock {
   static int64_t ToMicroseconds(TimePoint time) { return time.time_since_epoch() / 1us; }
 
   std::optional<int64_t> offset_us_;
+};
+
+// Well below the five minutes that latest looks ahead.
+inline constexpr Duration kMaxClockDifference = 1min;
+
+// Detects that the wall clock has gained on the monotonic clock, as it does when a hypervisor
+// corrects only the wall clock after a pause.
+class WallClockStepDetector {
+ public:
+  explicit WallClockStepDetector(const Clock& clock) : clock_(clock) {}
+
+  // Since the last call of ConsumeStep.
+  bool HasStepped() const { return GetOffsetUs() - offset_us_ > kMaxClockDifference / 1us; }
+  bool ConsumeStep() {
+    const int64_t previous_offset_us = std::exchange(offset_us_, GetOffsetUs());
+    return offset_us_ - previous_offset_us > kMaxClockDifference / 1us;
+  }
+
+ private:
+  int64_t GetOffsetUs() const {
+    return clock_.GetWallTimeUs() - clock_.GetTime().time_since_epoch() / 1us;
+  }
+
+  const Clock& clock_;
+  int64_t offset_us_ = GetOffsetUs();
 };
 
 }  // namespace waybill

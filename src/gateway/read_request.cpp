@@ -61,14 +61,6 @@ void IntersectTimeRange(TimeRange times, proto::ReadOptions& options) {
   ToProto(times, options.mutable_time_range());
 }
 
-Task<StatusOr<int64_t>> WaitForLatestHorizonUs(Router& router) {
-  constexpr std::chrono::microseconds kLatestHorizon = 5min;
-  const StatusOr<int64_t> now_us =
-      co_await router.GetClusterClock().WaitForTimeUs(ClockEvidence::kUndisputed);
-  if (!now_us.ok()) co_return AddContext(now_us.status(), R"(cannot choose the default "to")");
-  co_return *now_us + kLatestHorizon.count();
-}
-
 std::string MakeCursorSuffix(const EndpointCall& call, LogIndex manifest_version) {
   return FormatCursorToken(call.cluster_id, manifest_version);
 }

@@ -16,9 +16,6 @@ Status LoadReadOptions(const EndpointCall& call, proto::ReadOptions& options);
 
 void IntersectTimeRange(TimeRange times, proto::ReadOptions& options);
 
-// Returns the default "to" of latest events, which excludes planned and misdated ones.
-Task<StatusOr<int64_t>> WaitForLatestHorizonUs(Router& router);
-
 // Returns what follows the position in the next_cursor of a page of manifest_version.
 std::string MakeCursorSuffix(const EndpointCall& call, LogIndex manifest_version);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "part/part.h"
@@ -29,6 +30,9 @@ class SnapshotProvider {
 
   // The version that a selection within hash_range would see now.
   virtual StatusOr<LogIndex> GetManifestVersion(HashRange hash_range) const = 0;
+
+  // The highest estimate of the cluster's time that the replicas have received, if any.
+  virtual std::optional<int64_t> GetClusterTimeUs() const { return std::nullopt; }
 
   // Reports that reading the part failed with error, so that a corrupt copy is replaced.
   virtual void ReportReadError(PartId id, const Status& error) = 0;

@@ -55,6 +55,9 @@ class ReplicaSet : public SnapshotProvider {
   StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash,
                                                          TimeRange& time_range) override;
   StatusOr<LogIndex> GetManifestVersion(HashRange hash_range) const override;
+  std::optional<int64_t> GetClusterTimeUs() const override {
+    return session_ ? session_->GetClusterClock().GetHighestTimeUs() : std::nullopt;
+  }
   void ReportReadError(PartId id, const Status& error) override;
 
   // Holding the result delays the disposal of a retired replica.

@@ -11,6 +11,8 @@
 namespace waybill {
 namespace {
 
+// By default, latest ignores events that are dated further ahead than this.
+constexpr int64_t kHorizonUs = 5min / 1us;
 constexpr size_t kMaxLatestResponseBytes = 64 * kMiB;
 // Latest requests with up to this many bytes of rows have an allowance of their own.
 constexpr size_t kSmallLatestResponseBytes = kMiB;
@@ -83,6 +85,33 @@ Task<StatusOr<proto::TimelineResponse>> Router::ReadTimeline(proto::TimelineRequ
   return reader_.ReadShard(kTimelineMethod, {hash, hash}, std::move(request), kPointReadPolicy);
 }
 
+Task<StatusOr<int64_t>> Router::WaitForLatestHorizonUs() {
+  const StatusOr<int64_t> now_us =
+      co_await GetClusterClock().WaitForTimeUs(ClockEvidence::kUndisputed);
+  if (!now_us.ok()) co_return AddContext(now_us.status(), R"(cannot choose the default "to")");
+  co_return std::max(*now_us, GetClusterClock().GetHighestTimeUs().value_or(*now_us)) + kHorizonUs;
+}
+
+Task<StatusOr<int64_t>> Router::FetchLatestHorizonUs() {
+  CO_RETURN_IF_ERROR(CheckTopology(topology_));
+  proto::SyncRequest request;
+  request.set_mode(proto::SYNC_MODE_REACH_INDEX);
+  request.set_topology_version(topology_->GetVersion());
+  const TimePoint request_time = clock_.GetTime();
+  // Without a coordinator, the messages of the node's peers supply the lower bounds.
+  if (const auto response = co_await coordinators_.Call(kSyncMethod, request); response.ok()) {
+    GetClusterClock().AddLowerBounds(*response, request_time);
+  }
+  co_return co_await WaitForLatestHorizonUs();
+}
+
+Task<Status> Router::SetDefaultLatestRange(proto::LatestRequest& request) {
+  CO_ASSIGN_OR_RETURN(const int64_t to_us, co_await WaitForLatestHorizonUs());
+  ToProto(TimeRange{.last = to_us - 1}, request.mutable_options()->mutable_time_range());
+  request.set_horizon_us(kHorizonUs);
+  co_return OkStatus();
+}
+
 Task<StatusOr<std::string>> Router::ReadLatestRows(proto::LatestRequest request) {
   CO_RETURN_IF_ERROR(CheckTopology(topology_));
   CollectedRows rows;
@@ -105,6 +134,7 @@ Task<Status> Router::AppendLatestRows(proto::LatestRequest request, CollectedRow
   FanOut fan_out;
   for (auto& [shard_index, shard_request] : shard_requests) {
     *shard_request.mutable_options() = request.options();
+    shard_request.set_horizon_us(request.horizon_us());
     fan_out.Spawn(AppendLatestRowsOfShard(std::move(shard_request), rows));
   }
   co_return co_await fan_out.WaitForAll();

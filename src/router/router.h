@@ -38,6 +38,11 @@ class Router {
 
   Task<StatusOr<proto::TimelineResponse>> ReadTimeline(proto::TimelineRequest request);
   // Returns the concatenated last rows of the shipments that have one, in no particular order.
+  // Returns the default "to" of latest events, which excludes planned and misdated ones. It first
+  // asks a coordinator for the time, in case this node has just resumed from a pause.
+  Task<StatusOr<int64_t>> FetchLatestHorizonUs();
+  // Sets that default without a call, and lets each replica extend it.
+  Task<Status> SetDefaultLatestRange(proto::LatestRequest& request);
   Task<StatusOr<std::string>> ReadLatestRows(proto::LatestRequest request);
   // The node's wall time, corrected by the other nodes' clocks.
   ClusterClock& GetClusterClock() const { return coordinators_.GetClusterClock(); }
@@ -84,6 +89,7 @@ class Router {
   }
 
  private:
+  Task<StatusOr<int64_t>> WaitForLatestHorizonUs();
   template <typename Response>
   static Task<StatusOr<Response>> FailUnregistered(std::string node_name) {
     co_return MakeError(StatusCode::kUnavailable, "node \"{}\" has not registered", node_name);

@@ -45,7 +45,7 @@ Task<StatusOr<int64_t>> ChooseHorizonUs(EndpointCall& call) {
     co_return int64_t(*horizon_us);
   }
   if (call.parameters.FindValue("to") != nullptr) co_return INT64_MAX;
-  co_return co_await WaitForLatestHorizonUs(call.router);
+  co_return co_await call.router.FetchLatestHorizonUs();
 }
 
 StatusOr<proto::ScanRequest> MakeScanRequest(const EndpointCall& call, const QueryBody& body,

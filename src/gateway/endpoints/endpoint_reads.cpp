@@ -144,8 +144,7 @@ EndpointResult ReadLatestEvents(EndpointCall& call) {
   proto::LatestRequest request;
   CO_RETURN_IF_ERROR(LoadReadOptions(call, *request.mutable_options()));
   if (!request.options().has_time_range()) {
-    CO_ASSIGN_OR_RETURN(const int64_t to_us, co_await WaitForLatestHorizonUs(call.router));
-    ToProto(TimeRange{.last = to_us - 1}, request.mutable_options()->mutable_time_range());
+    CO_RETURN_IF_ERROR(co_await call.router.SetDefaultLatestRange(request));
   }
   for (const auto& [shipment_id, row] : shipments) request.add_shipment_ids(shipment_id);
   CO_ASSIGN_OR_RETURN(std::string rows, co_await call.router.ReadLatestRows(std::move(request)));

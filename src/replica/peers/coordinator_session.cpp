@@ -163,6 +163,7 @@ Task<> CoordinatorSession::SyncShards(proto::SyncMode mode, LogIndex min_index) 
 // created.
 void CoordinatorSession::ApplyResponse(proto::SyncResponse& response, TimePoint send_time) {
   context_.log_history.UpdateRuns(response.history());
+  client_.GetClusterClock().AddLowerBounds(response, send_time);
   // A replica that has finished its first turn has done so for good, even if it restarts.
   context_.deferring_peer_ids.insert(response.deferring_replica_ids().begin(),
                                      response.deferring_replica_ids().end());

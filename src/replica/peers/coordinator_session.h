@@ -54,6 +54,7 @@ class CoordinatorSession {
     request.add_cursors()->set_shard_id(shard_id);
     return client_.Call(kSyncMethod, std::move(request));
   }
+  ClusterClock& GetClusterClock() const { return client_.GetClusterClock(); }
   int64_t GetClusterTimeUs() const { return client_.GetClusterClock().GetWallTimeUs(); }
   bool HasClockConflict() const { return client_.GetClusterClock().HasConflict(); }
 

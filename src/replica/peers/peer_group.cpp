@@ -247,6 +247,8 @@ StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
     RequestAgreement();
   }
   peer->message_time = context_.GetTime();
+  if (state.has_cluster_time_us())
+    session_.GetClusterClock().AddLowerBound(state.cluster_time_us());
   context_.slowness->AcceptLatencies(peer->node_id, state.latencies());
   if (state.incarnation() > peer->incarnation || state.sequence() > peer->sequence) {
     peer->incarnation = state.incarnation();
@@ -290,6 +292,9 @@ void PeerGroup::FillState(const Peer& recipient, proto::PeerState* state) {
   context_.slowness->FillLatencies(recipient.node_id, *state->mutable_latencies());
   state->set_membership_version(state_.GetMembershipVersion());
   state->set_sequence(++sequence_);
+  if (const auto time_us = session_.GetClusterClock().GetMedianTimeUs()) {
+    state->set_cluster_time_us(*time_us);
+  }
   state->set_has_failed_disk(context_.is_disk_failed);
   state->set_has_hung_disk(context_.is_disk_hung);
   state->clear_silent_replica_ids();

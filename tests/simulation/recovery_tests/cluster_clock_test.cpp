@@ -111,6 +111,104 @@ TEST_P(ClusterClockPauseTest, MajorityTimeNeedsRecentReportsOfMostNodes) {
   EXPECT_EQ(WaitForMajorityTime(node).status(), OkStatus());
 }
 
+// Pauses that also stop the monotonic clocks, and outlast the horizon of latest.
+class StoppedClockTest : public RecoveryFixture {
+ protected:
+  StoppedClockTest() {
+    StopLoad();
+    for (Server& server : cluster_.GetServers()) server.process.SetWallClockError({});
+    RunFor(2s);
+  }
+
+  void PauseServers(const std::vector<Server*>& servers) {
+    RunFor(world_.GetRandom().DrawDuration({1ms, 200ms}));
+    for (Server* server : servers) server->process.Pause();
+    RunFor(kPauseDuration);
+  }
+
+  // Its wall clock has stopped too, so that no local reading shows the pause.
+  static void ResumeWithoutCorrection(Server& server) {
+    server.process.SetWallClockError(-kPauseDuration);
+    server.process.ResumeWithStoppedClock();
+  }
+
+  // Writes an event of the present time, and one that latest must not return yet.
+  void WriteCurrentEvent(Server& gateway) {
+    const int64_t now_us = cluster_.GetClientClock().GetWallTimeUs();
+    AppendRow({.shipment_id = kShipmentId, .time_us = now_us}, expected_row_);
+    std::string rows = expected_row_;
+    AppendRow({.shipment_id = kShipmentId, .time_us = now_us + 7min / 1us}, rows);
+    std::optional<WriteResult> result;
+    for (int count = 0; count < 20 && !(result && result->error.ok()); ++count) {
+      result = world_.RunTask(SimulatedCluster::CallNode<WriteResult>(
+          gateway, [rows](NodeProgram& program) { return program.WriteRows(rows); }));
+    }
+    ASSERT_TRUE(result && result->error.ok());
+    token_index_ = result->token_index;
+  }
+
+  // Starts at once, and repeats only a read that fails.
+  void ExpectCurrentEvent(Server& gateway) {
+    proto::LatestRequest request;
+    request.add_shipment_ids(kShipmentId);
+    if (GetParam() % 2 == 0) {
+      request.mutable_options()->set_token_index(token_index_);
+    } else {
+      request.mutable_options()->set_consistency(proto::CONSISTENCY_STRONG);
+    }
+    StatusOr<std::string> rows;
+    for (int count = 0; count < 20 && !rows.ok(); ++count) {
+      rows = world_.RunTask(ReadLatestRows(GetNodeRouter(*gateway.node), request));
+    }
+    ASSERT_EQ(rows.status(), OkStatus());
+    EXPECT_TRUE(*rows == expected_row_) << "latest has used a wrong cluster time";
+  }
+
+ private:
+  static constexpr Duration kPauseDuration = 6min;
+  static constexpr char kShipmentId[] = "current";
+
+  static Task<StatusOr<std::string>> ReadLatestRows(Router& router, proto::LatestRequest request) {
+    CO_RETURN_IF_ERROR(co_await router.SetDefaultLatestRange(request));
+    co_return co_await router.ReadLatestRows(std::move(request));
+  }
+
+  std::string expected_row_;
+  LogIndex token_index_ = 0;
+};
+
+TEST_P(StoppedClockTest, LatestThroughAResumedNodeHasACurrentEvent) {
+  Server& node = DrawRunningNode();
+  PauseServers({&node});
+  WriteCurrentEvent(*cluster_.GetNodes()[cluster_.GetNodes().front() == &node ? 1 : 0]);
+  ResumeWithoutCorrection(node);
+  ExpectCurrentEvent(node);
+}
+
+TEST_P(StoppedClockTest, ResumedCoordinatorsSetNoClockBack) {
+  PauseServers(cluster_.GetCoordinators());
+  for (Server* server : cluster_.GetCoordinators()) ResumeWithoutCorrection(*server);
+  for (int count = 0; count < 1000; ++count) {
+    RunFor(kCheckInterval);
+    for (Server* node : cluster_.GetNodes()) {
+      const int64_t lag_us = cluster_.GetClientClock().GetWallTimeUs() -
+                             GetNodeRouter(*node->node).GetClusterClock().GetWallTimeUs();
+      ASSERT_LT(lag_us, kMaxClockDifference / 1us)
+          << "wrong cluster time on " << node->process.GetName();
+    }
+  }
+}
+
+TEST_P(StoppedClockTest, LatestHasACurrentEventAfterAPauseOfAllProcesses) {
+  std::vector<Server*> servers;
+  for (Server& server : cluster_.GetServers()) servers.push_back(&server);
+  PauseServers(servers);
+  for (Server* server : servers) server->process.ResumeWithStoppedClock();
+  WriteCurrentEvent(DrawRunningNode());
+  ExpectCurrentEvent(DrawRunningNode());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StoppedClockTest, testing::Range<uint64_t>(1, 5));
 INSTANTIATE_TEST_SUITE_P(Seeds, ClusterClockPauseTest, testing::Range<uint64_t>(1, 7));
 
 }  // namespace

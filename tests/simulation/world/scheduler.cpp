@@ -21,6 +21,25 @@ EventId Scheduler::ScheduleAt(Duration time, Callback callback, EventOwner* owne
   return id;
 }
 
+EventId Scheduler::ScheduleTimer(Duration time, Callback callback, EventOwner& owner) {
+  const EventId id{std::max(time, elapsed_time_), ++last_sequence_};
+  events_.emplace(id, Event{std::move(callback), &owner, /*is_timer=*/true});
+  return id;
+}
+
+void Scheduler::DelayTimers(const EventOwner& owner, Duration delay) {
+  ReleaseHeldEvents();
+  EventQueue timers;
+  for (auto event = events_.begin(); event != events_.end();) {
+    const auto current = event++;
+    if (current->second.owner != &owner || !current->second.is_timer) continue;
+    EventQueue::node_type timer = events_.extract(current);
+    timer.key().time += delay;
+    timers.insert(std::move(timer));
+  }
+  events_.merge(timers);
+}
+
 // Events are extracted before they are destroyed, because their destructors may use the queue.
 void Scheduler::CancelEvent(EventId id) {
   if (events_.extract(id).empty()) held_events_.extract(id);

@@ -43,6 +43,10 @@ class Scheduler {
   EventId ScheduleAfter(Duration delay, Callback callback, EventOwner* owner = nullptr) {
     return ScheduleAt(elapsed_time_ + delay, std::move(callback), owner);
   }
+  // As ScheduleAt, but DelayTimers applies to the event.
+  EventId ScheduleTimer(Duration time, Callback callback, EventOwner& owner);
+  // Adds delay to the EventId of each timer of owner.
+  void DelayTimers(const EventOwner& owner, Duration delay);
   void CancelEvent(EventId id);
   void DropEvents(const EventOwner& owner);
   void DropAllEvents();
@@ -67,6 +71,7 @@ class Scheduler {
   struct Event {
     Callback callback;
     EventOwner* owner;
+    bool is_timer = false;
   };
   using EventQueue = std::map<EventId, Event>;
 

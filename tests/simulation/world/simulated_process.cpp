@@ -28,7 +28,17 @@ void SimulatedProcess::PostEvent(Callback callback, Duration delay) {
   scheduler_.ScheduleAfter(delay, std::move(callback), &owner_);
 }
 
-void SimulatedProcess::Pause() { owner_.is_paused = true; }
+void SimulatedProcess::Pause() {
+  owner_.is_paused = true;
+  pause_start_time_ = scheduler_.GetElapsedTime();
+}
+
+void SimulatedProcess::ResumeWithStoppedClock() {
+  const Duration duration = scheduler_.GetElapsedTime() - pause_start_time_;
+  stopped_duration_ += duration;
+  scheduler_.DelayTimers(owner_, duration);
+  Resume();
+}
 
 void SimulatedProcess::Resume() {
   owner_.is_paused = false;
@@ -86,7 +96,7 @@ void SimulatedProcess::ArmCrash(uint64_t skipped_count, CrashKind kind) {
 }
 
 TimePoint SimulatedProcess::GetTime() const {
-  const __int128 elapsed_ns = scheduler_.GetElapsedTime().count();
+  const __int128 elapsed_ns = (scheduler_.GetElapsedTime() - stopped_duration_).count();
   const Duration uptime(int64_t(elapsed_ns * (kMillion + clock_options_.drift_ppm) / kMillion));
   last_reading_ = std::max(clock_origin_ + uptime, last_reading_ + clock_options_.min_reading_step);
   return last_reading_;
@@ -101,13 +111,14 @@ TimerId SimulatedProcess::StartTimer(TimePoint deadline, Callback callback) {
   const int64_t rate_ppm = kMillion + clock_options_.drift_ppm;
   // Rounded up, so that no timer is early, and limited, so that the TimerId cannot overflow.
   const Duration time(int64_t(std::min<__int128>((uptime_ns * kMillion + rate_ppm - 1) / rate_ppm,
-                                                 (TimePoint::max() - clock_origin_).count())));
-  const EventId id = scheduler_.ScheduleAt(time, std::move(callback), &owner_);
-  return {clock_origin_ + id.time, id.sequence};
+                                                 (TimePoint::max() - clock_origin_).count() / 2)));
+  const EventId id =
+      scheduler_.ScheduleTimer(time + stopped_duration_, std::move(callback), owner_);
+  return {clock_origin_ + (id.time - stopped_duration_), id.sequence};
 }
 
 void SimulatedProcess::CancelTimer(TimerId timer) {
-  scheduler_.CancelEvent({timer.deadline - clock_origin_, timer.sequence});
+  scheduler_.CancelEvent({timer.deadline - clock_origin_ + stopped_duration_, timer.sequence});
 }
 
 void SimulatedProcess::SubmitJob(Lane lane, Callback work, Callback on_done) {

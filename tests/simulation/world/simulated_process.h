@@ -57,6 +57,8 @@ class SimulatedProcess final : private Clock, private WorkerPool {
   // Holds back all events of the process. Its clock keeps running and its sockets keep receiving.
   void Pause();
   void Resume();
+  // Resumes as under a hypervisor that has also stopped the monotonic clock since Pause.
+  void ResumeWithStoppedClock();
   bool IsPaused() const { return owner_.is_paused; }
   // From now on, pauses at random times. The durations have a Pareto distribution within the range.
   void StartRandomPauses(Duration mean_interval, DurationRange durations);
@@ -104,6 +106,8 @@ class SimulatedProcess final : private Clock, private WorkerPool {
   Runtime runtime_;
   WorkerOptions worker_options_;
   TimePoint clock_origin_;
+  Duration pause_start_time_{};
+  Duration stopped_duration_{};  // For which the monotonic clock has stood still.
   ClockOptions clock_options_;
   mutable TimePoint last_reading_;
   Duration wall_clock_error_{};
