@@ -53,8 +53,7 @@ value, through splits, shard merges and `recover`. Every copy keeps the stamp, a
   the highest stamp of its returned ties, which every new tie exceeds, and a digest of them, because a tie that a
   restore inserts below that stamp would cancel too.
 - **Exports** sort each run of ties on the replica, and read a run of over 1 MiB as a timeline does. A client
-  computes its cursor from a line, which has no stamp, so the replica finds the row by its tie breaker. A cursor of
-  the old format is refused only where the two orders differ, so that other clients keep working.
+  computes its cursor from a line, which has no stamp, so the replica finds the row by its tie breaker.
 
 ## Cost
 
@@ -85,5 +84,20 @@ version is needed. The same list gives another cluster's row the mapping of vers
 A stored tie with the higher index still counts as the later one, as after every ordinary loss. That is wrong if it came
 from an earlier history that was itself abandoned, and then restored or rolled forward to; nothing shows that.
 
-An insert part of a node that returns after `recover` lowers nothing, because it may be a failed attempt. If a client
-has sent only some of its ties again meanwhile, those stay behind the others.
+## Insert parts that return after a recovery
+
+Such a part may be a failed attempt, so at first it lowered nothing, and a tie that a client had sent again stayed
+behind the others. Three sources of evidence were considered.
+
+- **The node's old journal.** It is not synced for each insert, and lacks the last commit before a crash.
+- **Lowering only if no stored tie is crossed.** Two parts of one node are restored in any order, so the second would
+  have to cross the first.
+- **The epoch (chosen).** `recover` records the highest stamp that it found. A row with a higher one was written after
+  the recovery. Lowering it gives the order that `recover` would have given with the node present, whether or not the
+  part had committed. A retry from before the recovery keeps its position.
+
+Before finalize no stamp can change. A node repeats its reinsertion at the finalize, and a salvage inserts every row
+and then names the finalize.
+
+An export cursor without a tie count cannot show that a row has crossed it. Comparing the commit order with the stamps
+finds one restore but not two, so such a cursor is refused wherever its event has a tie.

@@ -202,7 +202,6 @@ void ExportPosition::FillTimelineOrderRequest(proto::ExportRequest& request) con
   tie.set_tie_breaker_high(tie_breaker.high);
   tie.set_tie_breaker_low(tie_breaker.low);
   tie.set_tie_count(tie_count);
-  tie.set_may_have_row_order(!has_timeline_order);
 }
 
 StatusOr<std::string> ComputeExportCursor(std::string_view event_json, std::string_view format) {

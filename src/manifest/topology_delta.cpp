@@ -16,6 +16,7 @@ proto::Topology MakeTopologyDelta(const proto::Topology& topology, LogIndex base
   if (topology.has_settings()) *delta.mutable_settings() = topology.settings();
   if (topology.has_retention()) *delta.mutable_retention() = topology.retention();
   *delta.mutable_drained_node_ids() = topology.drained_node_ids();
+  *delta.mutable_epoch_starts() = topology.epoch_starts();
   if (topology.api_keys().version() > base_version) *delta.mutable_api_keys() = topology.api_keys();
   if (topology.used_offsets().version() > base_version) {
     *delta.mutable_used_offsets() = topology.used_offsets();

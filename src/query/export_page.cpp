@@ -98,26 +98,26 @@ Status VisitPositions(const ShipmentLookup& lookup, ReadContext& context,
 Status LocateTie(const proto::ExportedTie& tie, ShipmentLookup& lookup, ReadContext& context) {
   const Fingerprint tie_breaker{tie.tie_breaker_high(), tie.tie_breaker_low()};
   if (tie_breaker == Fingerprint{}) return OkStatus();
-  bool has_ties = false;
+  uint64_t stored_count = 0;
   RETURN_IF_ERROR(VisitPositions(lookup, context, [&](const TimelinePosition& position) {
-    has_ties = true;
+    ++stored_count;
     if (position.tie_breaker == tie_breaker) lookup.after = position;
   }));
-  if (!has_ties) return OkStatus();
+  if (stored_count == 0) return OkStatus();
   if (!lookup.after) return context.refusal = MakeForeignCursorError();
-
-  bool do_orders_differ = false;
-  RETURN_IF_ERROR(VisitPositions(lookup, context, [&](const TimelinePosition& position) {
-    const bool is_exported = position <= *lookup.after;
-    lookup.after_ties.count += is_exported;
-    do_orders_differ |= is_exported != (position.tie_breaker <= tie_breaker);
-  }));
-  if (tie.may_have_row_order() && do_orders_differ) {
-    return context.refusal = absl::InvalidArgumentError(
-               "a cursor of format e1 is a position in the order of cluster version 3, and equal "
-               "times now have the timeline's order; use format e2 if the export has started in "
-               "cluster version 4, and otherwise start it again");
+  // Only the count shows whether a finalize or a restore has moved a row across the cursor.
+  if (tie.tie_count() == 0 && stored_count > 1) {
+    return context.refusal = MakeError(
+               StatusCode::kInvalidArgument,
+               "the cursor has no tie count, and {} events have its shipment_id and event_time; "
+               "use format e2 with a tie count, or 32 zeros as the tie breaker and drop the lines "
+               "that were received already",
+               stored_count);
   }
+
+  RETURN_IF_ERROR(VisitPositions(lookup, context, [&](const TimelinePosition& position) {
+    lookup.after_ties.count += position <= *lookup.after;
+  }));
   if (tie.tie_count() == 0 || tie.tie_count() == lookup.after_ties.count) return OkStatus();
   return context.refusal = MakeForeignCursorError();
 }

@@ -17,6 +17,7 @@
 #include "recovery/node_survey.h"
 #include "recovery/replica_survey.h"
 #include "recovery/retry.h"
+#include "repair/order_restorer.h"
 #include "runtime/task_group.h"
 
 namespace waybill {
@@ -322,8 +323,9 @@ class Recovery {
       CO_RETURN_IF_ERROR(co_await CheckNoOlderProcessAnswers(runtime_, message));
       message.set_cluster_version(kMinServedClusterVersion);
     }
-    const Topology topology(std::move(message));
     head_order_version_ = survey.GetHighestOrderVersion();
+    RecordEpochStart(head_order_version_, message);
+    const Topology topology(std::move(message));
     ReportProgress("verifying the parts that only some replicas have");
     std::vector<proto::InspectLogResponse> logs = logs_;
     TaskGroup requests;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/log.h"
+#include "part/row_order.h"
 #include "recovery/copy_scanner.h"
 #include "recovery/hash_range_set.h"
 #include "recovery/part_reinsertion.h"
@@ -39,7 +40,7 @@ class QuarantineRestore {
       if (const Status status = co_await ListEntries(); !status.ok()) {
         co_return absl::UnavailableError(status.message());
       }
-      if (entries_.empty()) co_return OkStatus();
+      if (entries_.empty()) co_return co_await order_.CommitChanges();
       error_ = read_error_ = OkStatus();
       for (int index = 0; index < kConcurrentEntryCount; ++index) tasks_.Spawn(RestoreEntries());
       while (!tasks_.IsEmpty()) co_await task_finished_.Wait();
@@ -128,6 +129,12 @@ class QuarantineRestore {
                                      reinserted_parts_);
   }
 
+  // No client can have sent a row again to a shard that is restoring.
+  bool CanLowerOrder() const {
+    return context_.topology->HasFeature(kOrderStampFeature) &&
+           !(scope_.reporting_shard && scope_.reporting_shard->IsRestoring());
+  }
+
   void ReportEntryCount() const {
     if (scope_.reporting_shard) scope_.reporting_shard->SetUnrestoredEntryCount(entries_.size());
   }
@@ -156,7 +163,8 @@ class QuarantineRestore {
           context_.runtime, entry,
           {.cluster_id = context_.topology->GetClusterId(),
            .hash_range = scope_.hash_range,
-           .get_cutoff = [this] { return context_.topology->GetCutoff(); }},
+           .get_cutoff = [this] { return context_.topology->GetCutoff(); },
+           .order = CanLowerOrder() ? &order_ : nullptr},
           [&](ReinsertedRows rows) { return WriteRowsAndKeepError(std::move(rows), write_error); });
       const Status status = counts.ok() ? counts->io_error : counts.status();
       if (status.ok() && counts->description && counts->unreadable_count == 0) {
@@ -182,6 +190,7 @@ class QuarantineRestore {
   NodeContext& context_;
   const Scope scope_;
   const RowWriter write_rows_;
+  OrderRestorer order_{context_};
   std::vector<QuarantineEntry> entries_;
   std::set<std::string> restored_ids_;
   std::set<std::string> failed_ids_;  // Of the entries that could not be read.
@@ -243,6 +252,20 @@ Task<Status> RestoreReadableEntries(NodeContext& context, const ShardState& shar
   co_return status;
 }
 
+// Restores the entries of earlier epochs.
+Task<> RestoreRanges(NodeContext& context, const HashRangeSet& ranges,
+                     const RowWriter& write_rows) {
+  const uint64_t epoch = GetEpoch(context.incarnation);
+  for (const HashRange range : ranges.GetRanges()) {
+    QuarantineRestore restore(context, {.hash_range = range, .end_epoch = epoch}, write_rows);
+    co_await restore.RetryInBackground();
+    if (restore.GetRestoredEntryCount() == 0) continue;
+    LogInfo("restored the quarantine entries of earlier epochs",
+            {{"entries", restore.GetRestoredEntryCount()},
+             {"inserted_rows", restore.GetInsertedCount()}});
+  }
+}
+
 }  // namespace
 
 Task<> RestoreShardQuarantine(NodeContext& context, ShardState& shard,
@@ -271,18 +294,17 @@ Task<> RestoreShardQuarantine(NodeContext& context, ShardState& shard,
 
 Task<> RestoreEarlierEpochs(NodeContext& context, std::function<bool()> is_ready,
                             RowWriter write_rows) {
-  const uint64_t epoch = GetEpoch(context.incarnation);
-  if (epoch == 1) co_return;
+  if (GetEpoch(context.incarnation) == 1) co_return;
   const HashRangeSet ranges = ListUnrestoredRanges(context);
   while (!is_ready()) co_await SleepFor(context.runtime.clock, kReadinessPollInterval);
-  for (const HashRange range : ranges.GetRanges()) {
-    QuarantineRestore restore(context, {.hash_range = range, .end_epoch = epoch}, write_rows);
-    co_await restore.RetryInBackground();
-    if (restore.GetRestoredEntryCount() == 0) continue;
-    LogInfo("restored the quarantine entries of earlier epochs",
-            {{"entries", restore.GetRestoredEntryCount()},
-             {"inserted_rows", restore.GetInsertedCount()}});
+  const bool has_order_stamps = context.topology->HasFeature(kOrderStampFeature);
+  co_await RestoreRanges(context, ranges, write_rows);
+  if (has_order_stamps) co_return;
+  // The rows that clients had sent again can return to their positions only after the finalize.
+  while (!context.topology->HasFeature(kOrderStampFeature)) {
+    co_await SleepFor(context.runtime.clock, kRetryDelay);
   }
+  co_await RestoreRanges(context, ranges, write_rows);
 }
 
 }  // namespace waybill

@@ -55,6 +55,22 @@ StatusOr<uint64_t> ImportOrderVersion(uint64_t version, RowOrigin origin, bool h
   return MakeFinalizeError(fmt::format("an event has order_version {:#x}", version));
 }
 
+void RecordEpochStart(uint64_t head_order_version, proto::Topology& topology) {
+  if (!kOrderStampFeature.IsEnabledIn(topology.cluster_version())) return;
+  proto::EpochStart& start = *topology.add_epoch_starts();
+  start.set_epoch(GetEpoch(topology.version()));
+  start.set_head_order_version(head_order_version);
+}
+
+uint64_t FindLastOrderVersion(const proto::Topology& topology, uint64_t epoch) {
+  // Before cluster version 4, an order version is a log index.
+  const uint64_t last_index = GetFirstIndex(epoch + 1) - 1;
+  for (const proto::EpochStart& start : topology.epoch_starts()) {
+    if (start.epoch() > epoch) return std::max(last_index, start.head_order_version());
+  }
+  return last_index;
+}
+
 Status OrderRestorer::ImportRows(RowOrigin origin, ReinsertedRows& rows) const {
   const bool has_order_stamps = context_.topology->HasFeature(kOrderStampFeature);
   for (uint64_t& version : rows.order_versions) {
@@ -64,27 +80,40 @@ Status OrderRestorer::ImportRows(RowOrigin origin, ReinsertedRows& rows) const {
 }
 
 Task<Status> OrderRestorer::CompareRows(RowOrigin origin, ReinsertedRows rows) {
+  return CollectChanges(origin, std::move(rows), std::nullopt);
+}
+
+Task<Status> OrderRestorer::CompareUndecidedRows(PartId part_id, ReinsertedRows rows) {
+  const uint64_t epoch = GetEpoch(part_id.incarnation);
+  // Epoch 0 is that of an unknown part_id.
+  if (epoch == 0 || epoch >= GetEpoch(context_.topology->GetVersion())) co_return OkStatus();
+  co_return co_await CollectChanges(RowOrigin::kThisCluster, std::move(rows),
+                                    FindLastOrderVersion(context_.topology->GetMessage(), epoch));
+}
+
+Task<Status> OrderRestorer::CollectChanges(RowOrigin origin, ReinsertedRows rows,
+                                           std::optional<uint64_t> max_kept_version) {
   std::vector<uint64_t> hashes;
   for (const RowView row : SplitRows(rows.bytes)) hashes.push_back(row.GetHash());
-  Status refusal;
   const auto send_request = [&](HashRange hash_range, const proto::Process& node) {
-    return RequestComparison(origin, rows, hash_range, node, refusal);
+    return RequestComparison(origin, rows, max_kept_version, hash_range, node);
   };
   const Status status = co_await CallShards(std::move(hashes), send_request);
   if (absl::IsUnimplemented(status)) {
-    co_return MakeFinalizeError("some events were stored already, in a shard that runs release 3");
+    refusal_ = MakeFinalizeError("some events were stored already, in a shard that runs release 3");
   }
+  CO_RETURN_IF_ERROR(refusal_);
   CO_RETURN_IF_ERROR(status);
-  CO_RETURN_IF_ERROR(refusal);
   if (changes_.size() < kMaxChangeCount) co_return OkStatus();
   co_return co_await CommitChanges();
 }
 
 Task<Status> OrderRestorer::RequestComparison(RowOrigin origin, const ReinsertedRows& rows,
-                                              HashRange hash_range, const proto::Process& node,
-                                              Status& refusal) {
+                                              std::optional<uint64_t> max_kept_version,
+                                              HashRange hash_range, const proto::Process& node) {
   proto::CompareOrderRequest request;
   ToProto(hash_range, request.mutable_hash_range());
+  if (max_kept_version) request.set_max_kept_version(*max_kept_version);
   const std::vector<RowView> views = SplitRows(rows.bytes);
   for (size_t index = 0; index < views.size(); ++index) {
     if (!hash_range.Contains(views[index].GetHash())) continue;
@@ -100,7 +129,7 @@ Task<Status> OrderRestorer::RequestComparison(RowOrigin origin, const Reinserted
   } else if (!response.changes().empty() ||
              // Version 4 imports such a row below the stored one.
              (origin == RowOrigin::kOtherCluster && response.has_lower_stored_row())) {
-    refusal = MakeFinalizeError("some events are stored already at other positions");
+    refusal_ = MakeFinalizeError("some events are stored already at other positions");
   }
   co_return OkStatus();
 }
@@ -113,7 +142,10 @@ Task<Status> OrderRestorer::CommitChanges() {
   const auto send_request = [&](HashRange hash_range, const proto::Process& node) {
     return RequestChanges(changes, hash_range, node);
   };
-  co_return co_await CallShards(std::move(hashes), send_request);
+  const Status status = co_await CallShards(std::move(hashes), send_request);
+  if (status.ok()) co_return refusal_;
+  changes_.insert(changes_.end(), changes.begin(), changes.end());
+  co_return status;
 }
 
 Task<Status> OrderRestorer::RequestChanges(const std::vector<proto::OrderChange>& changes,

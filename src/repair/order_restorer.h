@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "proto/repair.pb.h"
@@ -20,6 +21,11 @@ Status MakeFinalizeError(std::string_view cause);
 // below this one's. Fails if that needs kOrderStampFeature, and has_order_stamps is false.
 StatusOr<uint64_t> ImportOrderVersion(uint64_t version, RowOrigin origin, bool has_order_stamps);
 
+// Adds the epoch of topology, which a recovery has made, to its epoch_starts.
+void RecordEpochStart(uint64_t head_order_version, proto::Topology& topology);
+// The writes that follow the recovery which ended epoch have order versions above the result.
+uint64_t FindLastOrderVersion(const proto::Topology& topology, uint64_t epoch);
+
 // Lowers the order versions of stored rows to those of committed copies, in a backup or a
 // quarantine. A row that was lost and sent again so returns to its position.
 class OrderRestorer {
@@ -33,8 +39,13 @@ class OrderRestorer {
   // Collects the changes for imported rows that have just been written. They must have committed
   // with their order versions. Before cluster version 4, it fails if there is a change.
   Task<Status> CompareRows(RowOrigin origin, ReinsertedRows rows);
+  // The same for rows of an insert part with an unknown outcome. It may be a failed attempt, which
+  // must not move the rows of its retry. So only the rows that a client has sent again after a
+  // recovery move: to where that recovery would have put them, if it had found the part.
+  Task<Status> CompareUndecidedRows(PartId part_id, ReinsertedRows rows);
   bool HasChanges() const { return !changes_.empty(); }
-  // Each call rewrites the affected parts, so it should be rare.
+  // Each call rewrites the affected parts, so it should be rare. A failure keeps the changes. It
+  // also fails if a comparison has needed cluster version 4.
   Task<Status> CommitChanges();
 
   NodeContext& GetContext() const { return context_; }
@@ -45,14 +56,18 @@ class OrderRestorer {
       std::function<Task<Status>(HashRange, const proto::Process&)> send_request);
 
  private:
-  Task<Status> RequestComparison(RowOrigin origin, const ReinsertedRows& rows, HashRange hash_range,
-                                 const proto::Process& node, Status& refusal);
+  Task<Status> CollectChanges(RowOrigin origin, ReinsertedRows rows,
+                              std::optional<uint64_t> max_kept_version);
+  Task<Status> RequestComparison(RowOrigin origin, const ReinsertedRows& rows,
+                                 std::optional<uint64_t> max_kept_version, HashRange hash_range,
+                                 const proto::Process& node);
   Task<Status> RequestChanges(const std::vector<proto::OrderChange>& changes, HashRange hash_range,
                               const proto::Process& node);
 
   NodeContext& context_;
   std::function<void()> on_progress_;
   std::vector<proto::OrderChange> changes_;
+  Status refusal_;  // From MakeFinalizeError.
 };
 
 }  // namespace waybill

@@ -48,13 +48,19 @@ RowOrigin GetRowOrigin(const QuarantineEntry& entry, std::optional<ClusterId> or
   return is_foreign ? RowOrigin::kOtherCluster : RowOrigin::kThisCluster;
 }
 
-// An insert part that this node has quarantined may be a failed attempt, which must not move the
-// rows of its retry. Merges read only committed parts.
-bool MayLowerOrder(const QuarantineEntry& entry, const std::optional<PartDescription>& description,
-                   RowOrigin origin) {
-  const PartId id = description ? description->info.id : entry.record.part_id;
-  return origin == RowOrigin::kOtherCluster || IsImported(entry) ||
-         id.GetOrigin() == PartOrigin::kMerge;
+// Collects the order changes for rows of entry that were stored already.
+Task<Status> CompareOrder(const QuarantineEntry& entry, PartId id, RowOrigin origin,
+                          ReinsertedRows rows, const RestoreOptions& options) {
+  Status status;
+  // Merges read only committed parts.
+  if (options.has_committed || origin == RowOrigin::kOtherCluster || IsImported(entry) ||
+      id.GetOrigin() == PartOrigin::kMerge) {
+    status = co_await options.order->CompareRows(origin, std::move(rows));
+  } else if (entry.record.cause.reason != QuarantineReason::kUncommitted) {
+    status = co_await options.order->CompareUndecidedRows(id, std::move(rows));
+  }
+  // CommitChanges repeats a request for the finalize, after the other rows have been inserted.
+  co_return absl::IsFailedPrecondition(status) ? OkStatus() : status;
 }
 
 // Adds to counts. origin is the cluster in the header of the part's segment record, if it has one.
@@ -92,9 +98,9 @@ Task<Status> RestorePart(Runtime& runtime, const QuarantineEntry& entry,
     const uint64_t old_duplicate_count = counts.duplicate_count;
     CO_RETURN_IF_ERROR(
         co_await WriteRowsWithRetries(runtime.clock, rows, options, write_rows, counts));
-    if (options.order && counts.duplicate_count > old_duplicate_count &&
-        (options.has_committed || MayLowerOrder(entry, description, row_origin))) {
-      CO_RETURN_IF_ERROR(co_await options.order->CompareRows(row_origin, std::move(rows)));
+    if (options.order && counts.duplicate_count > old_duplicate_count) {
+      const PartId id = description ? description->info.id : entry.record.part_id;
+      CO_RETURN_IF_ERROR(co_await CompareOrder(entry, id, row_origin, std::move(rows), options));
     }
     if (options.on_progress) options.on_progress(counts);
   }

@@ -329,8 +329,7 @@ Task<Status> RepairService::SalvageLoss(SalvageJob& job) {
   }
   RestoreOptions options = MakeRestoreOptions(job);
   OrderRestorer order = MakeOrderRestorer(job);
-  // Before the finalize, a copy that returns after a resend must not fail the salvage.
-  if (context_->topology->HasFeature(kOrderStampFeature)) options.order = &order;
+  options.order = &order;
   Status status = co_await SalvageLostRows(*context_, std::move(lost_parts), options,
                                            MakeRowWriter(), job.progress);
   status.Update(co_await order.CommitChanges());

@@ -26,7 +26,8 @@ Task<StatusOr<std::shared_ptr<Replica>>> FindCurrentReplica(const NodeContext& c
 }
 
 StatusOr<proto::CompareOrderResponse> CompareParts(const RowBatch& batch,
-                                                   std::span<const VisiblePart> parts) {
+                                                   std::span<const VisiblePart> parts,
+                                                   std::optional<uint64_t> max_kept_version) {
   const std::span<const RowView> rows = batch.GetRows();
   std::vector<uint64_t> digests;
   for (const RowView row : rows) digests.push_back(row.ComputeDigest());
@@ -44,6 +45,7 @@ StatusOr<proto::CompareOrderResponse> CompareParts(const RowBatch& batch,
       if (!visible_range.Contains(row.GetHash())) continue;
       if (IsLowerOrder(stored_version, version)) response.set_has_lower_stored_row(true);
       if (!IsLowerOrder(version, stored_version)) continue;
+      if (max_kept_version && !IsLowerOrder(*max_kept_version, stored_version)) continue;
       proto::OrderChange& change = *response.add_changes();
       change.set_hash(row.GetHash());
       change.set_time_us(row.GetTime());
@@ -115,6 +117,8 @@ Task<StatusOr<proto::CompareOrderResponse>> CompareStoredOrder(const NodeContext
                                                                proto::CompareOrderRequest request) {
   WorkerPool& workers = context.runtime.workers;
   const HashRange hash_range = FromProto(request.hash_range());
+  std::optional<uint64_t> max_kept_version;
+  if (request.has_max_kept_version()) max_kept_version = request.max_kept_version();
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<RowBatch> batch,
                       co_await ParseRequestRows(workers, std::move(request)));
   CO_ASSIGN_OR_RETURN(const auto replica,
@@ -122,9 +126,10 @@ Task<StatusOr<proto::CompareOrderResponse>> CompareStoredOrder(const NodeContext
   // Like the write, and unlike a read, this needs no lost part that cannot have the rows.
   CO_ASSIGN_OR_RETURN(CandidateParts candidates,
                       batch->SelectCandidates(replica->GetState().GetIndex(), 0));
-  co_return co_await RunOnWorker(
-      workers, Lane::kBackfill,
-      [batch, parts = std::move(candidates.parts)] { return CompareParts(*batch, parts); });
+  co_return co_await RunOnWorker(workers, Lane::kBackfill,
+                                 [batch, parts = std::move(candidates.parts), max_kept_version] {
+                                   return CompareParts(*batch, parts, max_kept_version);
+                                 });
 }
 
 Task<StatusOr<proto::ListTiesResponse>> ListStoredTies(const NodeContext& context,

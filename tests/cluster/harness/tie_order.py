@@ -18,10 +18,18 @@ SHIPMENT_IDS = [f"ties-{index}" for index in range(40)]
 BATCHES = [[make_event(name, status=status) for name in SHIPMENT_IDS] for status in STATUSES]
 
 
+def read_statuses(cluster, shipment_id):
+    events = cluster.get_api().get_timeline(shipment_id, consistency="strong")["events"]
+    return [event["status"] for event in events]
+
+
+def has_expected_order(cluster):
+    return all(read_statuses(cluster, shipment_id) == STATUSES for shipment_id in SHIPMENT_IDS)
+
+
 def assert_order(cluster):
     for shipment_id in SHIPMENT_IDS:
-        events = cluster.get_api().get_timeline(shipment_id, consistency="strong")["events"]
-        assert [event["status"] for event in events] == STATUSES
+        assert read_statuses(cluster, shipment_id) == STATUSES
 
 
 def advance_log(cluster):

@@ -32,6 +32,7 @@ struct ModelEvent {
   RowStamp stamp;  // In its last committed part. See SetStamp.
   // Every order version with which it has committed. A merge may lower it to one of them.
   std::set<uint64_t> order_versions;
+  std::set<uint64_t> earlier_epoch_versions;  // Those from before the last recovery.
   // Above those of the shipment's events that were acknowledged before it was created.
   int64_t min_order_version = 0;
   int visible_entry_count = 0;   // Meaningless once the event has expired.

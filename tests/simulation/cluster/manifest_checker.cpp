@@ -104,7 +104,10 @@ void ManifestChecker::StartEpoch() {
   is_log_lost_ = false;
   restoring_replica_ids_.clear();
   used_replica_ids_.clear();
-  for (ModelEvent& event : model_.GetEvents()) event.visible_entry_count = 0;
+  for (ModelEvent& event : model_.GetEvents()) {
+    event.visible_entry_count = 0;
+    event.earlier_epoch_versions = event.order_versions;
+  }
 }
 
 void ManifestChecker::RelistParts(ShardModel& shard, const proto::ShardEdit& edit) {
@@ -270,8 +273,13 @@ void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, Mod
                std::ranges::all_of(model_.ListTimeline(event.GetRow().GetShipmentId()), is_earlier);
     model_.SetStamp(event, stamp);
   } else if (has_order_stamps_ && IsLowerOrder(stamp.order_version, event.stamp.order_version)) {
+    // Any attempt from before a recovery may have committed in the lost log.
+    const bool may_take_attempt =
+        GetEpoch(stamp.commit_version) > 1 &&
+        !event.earlier_epoch_versions.contains(event.stamp.order_version) &&
+        int64_t(stamp.order_version) >= event.min_order_version;
     is_valid = stamp.commit_version == event.stamp.commit_version &&
-               event.order_versions.contains(stamp.order_version);
+               (may_take_attempt || event.order_versions.contains(stamp.order_version));
     model_.SetStamp(event, stamp);
     world_.IncrementCounter("merge.lowered_order");
   }

@@ -105,15 +105,15 @@ class TieCursorTest : public testing::Test {
   Rows rows_ = {MakeRow("a", 1, "x"), MakeRow("a", 1, "y"), MakeRow("a", 1, "z")};
 };
 
-TEST_F(TieCursorTest, ExportRefusesARowOrderCursorOnlyWhereTheOrdersDiffer) {
-  const auto resume_after = [&](size_t index) {
-    proto::ExportRequest request = MakeResumeRequest(rows_[index]);
-    request.mutable_after_tie()->set_may_have_row_order(true);
-    return ReadExport(MakeScan(1, 3, 2), request);
-  };
-  EXPECT_EQ(resume_after(0).value(), (Rows{rows_[2], rows_[1]}));
-  EXPECT_TRUE(absl::IsInvalidArgument(resume_after(1).status()));
-  EXPECT_TRUE(absl::IsInvalidArgument(resume_after(2).status()));
+TEST_F(TieCursorTest, ExportRefusesACursorWithoutATieCountAmongTies) {
+  // The export may have read (2, 1, 3), and so has not returned rows_[0].
+  for (const std::string& row : rows_) {
+    EXPECT_TRUE(
+        absl::IsInvalidArgument(ReadExport(MakeScan(0, 1, 3), MakeResumeRequest(row)).status()));
+  }
+  const std::string later_row = MakeRow("a", 2, "x");
+  const RangeScan scan{.parts = {MakePart({{rows_[0], 1}, {later_row, 2}})}};
+  EXPECT_EQ(ReadExport(scan, MakeResumeRequest(rows_[0])).value(), Rows{later_row});
 }
 
 TEST_F(TieCursorTest, ExportRefusesACursorThatARowHasCrossed) {
