@@ -60,7 +60,9 @@ waybill_add_mutation(undated_reply replica peers/coordinator_session.cpp
 waybill_add_mutation(undated_heartbeat coordinator node_tracker.cpp
   "request.heartbeat_sequence() == 0" "true")
 waybill_add_mutation(gateway_time_only router router.cpp
-  "request.set_horizon_us(kHorizonUs);" "")
+  "set_horizon_us(kHorizonUs)" "set_horizon_us(0)")
+waybill_add_mutation(unconfirmed_time replica replica.cpp
+  "!session_.GetClusterClock().IsConfirmed()" "false")
 waybill_add_mutation(undetected_stopped_clock coordinator node_tracker.cpp
   "DetectStoppedClock(request);" "")
 waybill_add_mutation(no_segment_path_check storage segment_file.cpp

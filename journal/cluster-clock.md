@@ -48,5 +48,6 @@ No local reading shows such a pause, and it can only make an estimate too low.
 | The shard's last order stamp as a lower bound | Rejected on paper: a stamp from a wrong median stays in the future for good. |
 | The time travels with the manifest (chosen) | No further message. A bound is never passed on, and the next median drops it. |
 
-The mutations `gateway_time_only` and `undetected_stopped_clock` are the behaviour before. What remains is the limit of
+A coordinator that the node has not used before, and that has no median, brings a manifest without a time. The replica then
+first needs a reply from a peer or a median. The mutations `gateway_time_only`, `unconfirmed_time` and `undetected_stopped_clock` are the behaviour before. What remains is the limit of
 `bounded` reads: a replica whose clock has stopped and that has received no message since cannot know that it is stale.

@@ -1,6 +1,7 @@
 #include "coordinator_client/cluster_clock.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace waybill {
 namespace {
@@ -43,20 +44,41 @@ void ClusterClock::AddLowerBound(int64_t time_us) {
 
 // The appender notices its own pause only from a heartbeat, so this median may be too low.
 void ClusterClock::AddLowerBounds(const proto::SyncResponse& response, TimePoint request_time) {
-  if (response.has_median_wall_time_us()) AddLowerBound(response.median_wall_time_us());
+  if (response.has_median_wall_time_us()) {
+    AddLowerBound(response.median_wall_time_us());
+    ConfirmTime(request_time);
+  }
   if (response.has_reply_time()) FollowCoordinatorClock(response.reply_time(), request_time);
+}
+
+void ClusterClock::ConfirmTime(TimePoint request_time) {
+  confirmation_time_ = std::max(confirmation_time_, request_time);
+  changed_.NotifyAll();
+}
+
+Task<Status> ClusterClock::WaitForConfirmation(TimePoint min_time) {
+  if (co_await changed_.WaitUntil(clock_, clock_.GetTime() + kEvidenceTimeout,
+                                  [&] { return confirmation_time_ >= min_time; })) {
+    co_return OkStatus();
+  }
+  co_return absl::UnavailableError(
+      "neither a coordinator nor a replica has confirmed this node's time; start the coordinators, "
+      "or use another node");
 }
 
 void ClusterClock::FollowCoordinatorClock(const proto::CoordinatorTime& reply_time,
                                           TimePoint request_time) {
-  if (coordinator_offset_ && coordinator_offset_->clock_id == reply_time.clock_id()) {
+  if (std::exchange(coordinator_clock_id_, reply_time.clock_id()) != reply_time.clock_id()) {
+    coordinator_change_time_ = request_time;
+  } else if (coordinator_offset_us_) {
     // Within this difference the two monotonic clocks have only drifted.
-    const int64_t time_us = reply_time.time_us() + coordinator_offset_->offset_us;
+    const int64_t time_us = reply_time.time_us() + *coordinator_offset_us_;
     if (time_us - kMaxClockDifference / 1us > GetHighestTimeUs()) AddLowerBound(time_us);
+    if (IsConfirmed()) ConfirmTime(request_time);
   }
-  if (const std::optional<int64_t> time_us = GetHighestTimeUs()) {
-    const int64_t request_time_us = *time_us - (clock_.GetTime() - request_time) / 1us;
-    coordinator_offset_ = {reply_time.clock_id(), request_time_us - reply_time.time_us()};
+  coordinator_offset_us_ = GetHighestTimeUs();
+  if (coordinator_offset_us_) {
+    *coordinator_offset_us_ -= (clock_.GetTime() - request_time) / 1us + reply_time.time_us();
   }
 }
 

@@ -46,6 +46,13 @@ class ClusterClock {
   // time_us is another process's GetMedianTimeUs.
   void AddLowerBound(int64_t time_us);
   void AddLowerBounds(const proto::SyncResponse& response, TimePoint request_time);
+  // Another process has supplied or verified the time, in reply to a request sent at request_time.
+  void ConfirmTime(TimePoint request_time);
+  // False from the first reply of a coordinator until a confirmation, because that reply may bring
+  // a manifest and no time.
+  bool IsConfirmed() const { return confirmation_time_ >= coordinator_change_time_; }
+  // Waits briefly for a confirmation that was requested at min_time or later.
+  Task<Status> WaitForConfirmation(TimePoint min_time);
 
   // Adds the wall clock, and the fields with which the appender orders and dates the heartbeat.
   void FillHeartbeat(proto::SyncRequest& heartbeat);
@@ -58,7 +65,8 @@ class ClusterClock {
       if (time_.AddSample(response.median_wall_time_us(), request_time, now)) {
         median_time_ = request_time;
         has_stepped_ = false;
-        coordinator_offset_.reset();
+        coordinator_offset_us_.reset();
+        ConfirmTime(request_time);
         if (lower_bound_ && lower_bound_->receive_time < request_time) lower_bound_.reset();
       }
     } else if (!median_time_ || has_stepped_) {
@@ -67,6 +75,7 @@ class ClusterClock {
           time_.AddSample(response.provisional_wall_time_us(), request_time, now);
       has_stepped_ &= !has_provisional_time_;
     }
+    if (response.has_provisional_wall_time_us()) ConfirmTime(request_time);
     if (response.has_reply_time()) {
       reply_time_ = response.reply_time();
       receive_time_ = now;
@@ -81,12 +90,6 @@ class ClusterClock {
     TimePoint receive_time;
   };
 
-  // The cluster's time is at least offset_us ahead of the coordinator's clock with clock_id.
-  struct CoordinatorOffset {
-    uint64_t clock_id = 0;
-    int64_t offset_us = 0;
-  };
-
   // The coordinator's monotonic clock measures a pause of this process, also without a median.
   void FollowCoordinatorClock(const proto::CoordinatorTime& reply_time, TimePoint request_time);
 
@@ -95,7 +98,11 @@ class ClusterClock {
   WallClockStepDetector step_detector_;
   bool has_stepped_ = false;  // Until the reply to a later heartbeat supplies a time.
   std::optional<LowerBound> lower_bound_;
-  std::optional<CoordinatorOffset> coordinator_offset_;
+  // The cluster's time is at least this far ahead of the clock with coordinator_clock_id_.
+  std::optional<int64_t> coordinator_offset_us_;
+  uint64_t coordinator_clock_id_ = 0;
+  TimePoint coordinator_change_time_ = TimePoint::min();
+  TimePoint confirmation_time_ = TimePoint::min();
   std::optional<TimePoint> median_time_;  // When the last median was requested.
   bool has_provisional_time_ = false;
   std::optional<proto::CoordinatorTime> reply_time_;  // Of the reply that arrived at receive_time_.

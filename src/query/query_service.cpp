@@ -192,8 +192,9 @@ Task<StatusOr<proto::LatestResponse>> QueryService::HandleLatest(proto::LatestRe
   for (const ShipmentLookup& lookup : lookups) hash_range.Include(lookup.hash);
   CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(hash_range, request.options()));
   // After the wait, so that the time is as fresh as the manifest.
-  if (const auto now_us = snapshots_.GetClusterTimeUs(); now_us && request.horizon_us() != 0) {
-    const auto last_us = int64_t(*now_us + request.horizon_us() - 1);
+  if (const auto now_us = snapshots_.GetClusterTimeUs();
+      now_us && request.options().horizon_us() != 0) {
+    const auto last_us = int64_t(*now_us + request.options().horizon_us() - 1);
     for (ShipmentLookup& lookup : lookups) {
       lookup.time_range.last = std::max(lookup.time_range.last, last_us);
     }

@@ -126,16 +126,26 @@ Task<Status> Replica::WaitUntilFresh(const proto::ReadOptions& options) {
                                     state_.GetFreshTime() >= arrival_time - kMaxStaleness;
     const bool needs_confirmation =
         consistency != proto::CONSISTENCY_STALE && state_.IsUnconfirmed();
-    if (covers_token && is_fresh && !needs_confirmation) co_return OkStatus();
+    const bool needs_time = options.horizon_us() != 0 &&
+                            (consistency != proto::CONSISTENCY_STALE || token_index != 0) &&
+                            !session_.GetClusterClock().IsConfirmed();
+    if (covers_token && is_fresh && !needs_confirmation && !needs_time) co_return OkStatus();
 
     if (now >= deadline) {
       if (needs_confirmation) co_return MakeUnconfirmedError();
+      if (covers_token && is_fresh) {
+        co_return MakeError(StatusCode::kUnavailable,
+                            "the replica of shard {} cannot confirm the current time; correct the "
+                            "clocks, start the nodes that are down, or set \"to\"",
+                            state_.GetShardId());
+      }
       co_return MakeError(StatusCode::kUnavailable,
                           "the replica of shard {} cannot confirm that it is up to date: {}",
                           state_.GetShardId(),
                           session_.GetLastError().ok() ? "no coordinator answered"
                                                        : GetMessage(session_.GetLastError()));
     }
+    if (needs_time) peers_.RequestAgreement();
     if (is_fresh && is_known_history) {
       session_.RequestIndex(token_index);
     } else {

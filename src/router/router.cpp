@@ -102,13 +102,15 @@ Task<StatusOr<int64_t>> Router::FetchLatestHorizonUs() {
   if (const auto response = co_await coordinators_.Call(kSyncMethod, request); response.ok()) {
     GetClusterClock().AddLowerBounds(*response, request_time);
   }
+  CO_RETURN_IF_ERROR(AddContext(co_await GetClusterClock().WaitForConfirmation(request_time),
+                                R"(cannot choose the default "to")"));
   co_return co_await WaitForLatestHorizonUs();
 }
 
 Task<Status> Router::SetDefaultLatestRange(proto::LatestRequest& request) {
   CO_ASSIGN_OR_RETURN(const int64_t to_us, co_await WaitForLatestHorizonUs());
   ToProto(TimeRange{.last = to_us - 1}, request.mutable_options()->mutable_time_range());
-  request.set_horizon_us(kHorizonUs);
+  request.mutable_options()->set_horizon_us(kHorizonUs);
   co_return OkStatus();
 }
 
@@ -134,7 +136,6 @@ Task<Status> Router::AppendLatestRows(proto::LatestRequest request, CollectedRow
   FanOut fan_out;
   for (auto& [shard_index, shard_request] : shard_requests) {
     *shard_request.mutable_options() = request.options();
-    shard_request.set_horizon_us(request.horizon_us());
     fan_out.Spawn(AppendLatestRowsOfShard(std::move(shard_request), rows));
   }
   co_return co_await fan_out.WaitForAll();

@@ -76,7 +76,8 @@ add_library(cluster_clock_test_objects OBJECT
   recovery_tests/cluster_clock_test.cpp recovery_tests/recovery_fixture.cpp)
 target_link_libraries(cluster_clock_test_objects PUBLIC
   waybill_simulated_cluster GTest::gmock GTest::gtest_main)
-foreach(mutation undated_reply undated_heartbeat gateway_time_only undetected_stopped_clock)
+foreach(mutation undated_reply undated_heartbeat gateway_time_only unconfirmed_time
+    undetected_stopped_clock)
   add_executable(cluster_clock_test_${mutation})
   target_link_libraries(cluster_clock_test_${mutation} PRIVATE
     mutation_${mutation} cluster_clock_test_objects)

@@ -121,8 +121,12 @@ class PeerGroup {
       co_return MakeError(StatusCode::kUnavailable, "node {} has not registered", peer.node_id);
     }
     FillState(peer, request.mutable_state());
+    const TimePoint send_time = context_.GetTime();
     auto response = co_await (rpc ? *rpc : context_.rpc).Call(method, recipient, request, timeout);
     if (response.ok()) CO_RETURN_IF_ERROR(AcceptState(response->state()).status());
+    if (response.ok() && response->state().has_cluster_time_us()) {
+      session_.GetClusterClock().ConfirmTime(send_time);
+    }
     if (IsMisrouted(response.status())) session_.RequestTopology();
     co_return response;
   }

@@ -147,8 +147,7 @@ class StoppedClockTest : public RecoveryFixture {
     token_index_ = result->token_index;
   }
 
-  // Starts at once, and repeats only a read that fails.
-  void ExpectCurrentEvent(Server& gateway) {
+  StatusOr<std::string> ReadLatestRows(Server& gateway) {
     proto::LatestRequest request;
     request.add_shipment_ids(kShipmentId);
     if (GetParam() % 2 == 0) {
@@ -156,24 +155,27 @@ class StoppedClockTest : public RecoveryFixture {
     } else {
       request.mutable_options()->set_consistency(proto::CONSISTENCY_STRONG);
     }
+    return world_.RunTask(StartRead(GetNodeRouter(*gateway.node), request));
+  }
+
+  // Starts at once, and repeats only a read that fails.
+  void ExpectCurrentEvent(Server& gateway) {
     StatusOr<std::string> rows;
-    for (int count = 0; count < 20 && !rows.ok(); ++count) {
-      rows = world_.RunTask(ReadLatestRows(GetNodeRouter(*gateway.node), request));
-    }
+    for (int count = 0; count < 20 && !rows.ok(); ++count) rows = ReadLatestRows(gateway);
     ASSERT_EQ(rows.status(), OkStatus());
     EXPECT_TRUE(*rows == expected_row_) << "latest has used a wrong cluster time";
   }
 
- private:
   static constexpr Duration kPauseDuration = 6min;
   static constexpr char kShipmentId[] = "current";
+  std::string expected_row_;
 
-  static Task<StatusOr<std::string>> ReadLatestRows(Router& router, proto::LatestRequest request) {
+ private:
+  static Task<StatusOr<std::string>> StartRead(Router& router, proto::LatestRequest request) {
     CO_RETURN_IF_ERROR(co_await router.SetDefaultLatestRange(request));
     co_return co_await router.ReadLatestRows(std::move(request));
   }
 
-  std::string expected_row_;
   LogIndex token_index_ = 0;
 };
 
@@ -183,6 +185,35 @@ TEST_P(StoppedClockTest, LatestThroughAResumedNodeHasACurrentEvent) {
   WriteCurrentEvent(*cluster_.GetNodes()[cluster_.GetNodes().front() == &node ? 1 : 0]);
   ResumeWithoutCorrection(node);
   ExpectCurrentEvent(node);
+}
+
+// The node gets its manifest from a coordinator that it has never used, and that has no median.
+TEST_P(StoppedClockTest, ManifestWithoutATimeAnswersNoLatestRequest) {
+  const size_t shard_index = Topology(topology_).GetShardIndex(HashShipmentId(kShipmentId));
+  const std::vector<Server*> replicas = ListReplicas(int(shard_index));
+  Server& node = *replicas[0];
+  for (Server* other : cluster_.GetNodes()) {
+    if (other == &node) continue;
+    SimulatedNetwork::SetLinkCut(other->process.GetNetworkHost(), node.process.GetNetworkHost(),
+                                 true);
+  }
+  const std::string appender_address = GetStatus(*replicas[1]).header().rpc_address();
+  const auto process =
+      std::ranges::find(topology_.processes(), appender_address, &proto::Process::rpc_address);
+  Server& appender = **std::ranges::find(cluster_.GetCoordinators(), process->name(),
+                                         [](Server* server) { return server->process.GetName(); });
+  PauseServers({&node});
+  WriteCurrentEvent(*replicas[1]);
+  for (Server* other : cluster_.GetNodes()) {
+    if (other != &node) other->process.Pause();
+  }
+  StopServer(appender, CrashKind::kProcess);
+  RunFor(3s);
+  ResumeWithoutCorrection(node);
+  for (int count = 0; count < 10; ++count) {
+    const StatusOr<std::string> rows = ReadLatestRows(node);
+    EXPECT_TRUE(!rows.ok() || *rows == expected_row_) << "latest has used a wrong cluster time";
+  }
 }
 
 TEST_P(StoppedClockTest, ResumedCoordinatorsSetNoClockBack) {
