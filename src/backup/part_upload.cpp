@@ -94,8 +94,8 @@ template <typename Read, typename Write>
 Task<Status> CopyBytes(const BackupTaskContext& context, const std::shared_ptr<const Part>& part,
                        const std::shared_ptr<StagedPart>& staged, Read read, Write write) {
   const PartId id = part->GetInfo().id;
-  StatusOr<std::string> bytes = co_await RunOnWorker(context.node.runtime.workers, Lane::kTransfer,
-                                                     [part, read] { return read(*part); });
+  StatusOr<std::string> bytes = co_await RunOnWorker(
+      context.node.runtime.workers, Lane::kBackground, [part, read] { return read(*part); });
   if (!bytes.ok()) co_return ReportSourceError(context, id, bytes.status());
   const Status status = co_await context.worker.RunJob(
       [staged, write, bytes = *std::move(bytes)] { return std::invoke(write, *staged, bytes); });

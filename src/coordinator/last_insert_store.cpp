@@ -89,7 +89,7 @@ Task<StatusOr<proto::LastInserts>> LastInsertStore::HandleRequest() {
 Task<> LastInsertStore::RunWrites() {
   FileSystem& file_system = runtime_.file_system;
   const proto::LastInserts stored = co_await RunOnWorker(
-      runtime_.workers, Lane::kMetadata,
+      runtime_.workers, Lane::kSync,
       [&file_system, directory = directory_] { return ReadNewestFile(file_system, directory); });
   cluster_id_ = stored.cluster_id();
   sequence_number_ = stored.sequence_number() + 1;
@@ -104,7 +104,7 @@ Task<> LastInsertStore::RunWrites() {
       return WriteFile(file_system, directory, message);
     };
     const Status previous_status = std::exchange(
-        status, co_await RunOnWorker(runtime_.workers, Lane::kMetadata, std::move(write_file)));
+        status, co_await RunOnWorker(runtime_.workers, Lane::kSync, std::move(write_file)));
     if (status.ok()) {
       ++sequence_number_;
     } else if (status != previous_status) {

@@ -18,7 +18,7 @@ namespace waybill {
 
 // The limit of EndpointCall::export_budget. Each export buffers a page.
 inline constexpr size_t kMaxExportCount = 8;
-// The limit of EndpointCall::parse_budget, which is the thread count of Lane::kParse.
+// The limit of EndpointCall::parse_budget.
 inline constexpr size_t kMaxParseCount = 2;
 
 // One request whose method, parameter names and media type are valid for its endpoint.

@@ -55,7 +55,7 @@ Task<> LogWitness::WriteMarker(Future<Status> result) {
   auto write_marker = [&file_system = runtime_.file_system, path = data_directory_] {
     return ReplaceFileDurably(file_system, path, kMarkerFileName, "");
   };
-  Status status = co_await RunOnWorker(runtime_.workers, Lane::kMetadata, std::move(write_marker));
+  Status status = co_await RunOnWorker(runtime_.workers, Lane::kSync, std::move(write_marker));
   is_changing_marker_ = false;
   suspicion_changed_.NotifyAll();
   result.SetValue(std::move(status));
@@ -65,7 +65,7 @@ Task<> LogWitness::ReportSuspicions(CoordinatorClient& coordinators) {
   FileSystem& file_system = runtime_.file_system;
   const std::string path = JoinPath(data_directory_, kMarkerFileName);
   const Status read_status = co_await RunOnWorker(
-      runtime_.workers, Lane::kMetadata,
+      runtime_.workers, Lane::kSync,
       [&file_system, path] { return ReadFileContents(file_system, path).status(); });
   // An unreadable marker counts, unless the cluster version has none.
   if (!absl::IsNotFound(read_status) && context_->topology->HasFeature(kUndecidedPartsFeature)) {
@@ -92,7 +92,7 @@ Task<> LogWitness::ReportSuspicions(CoordinatorClient& coordinators) {
     context_->min_trusted_index = response->log_index();
     is_changing_marker_ = true;
     // A marker that remains only makes the next run report again.
-    co_await RunOnWorker(runtime_.workers, Lane::kMetadata, [&file_system, path] {
+    co_await RunOnWorker(runtime_.workers, Lane::kSync, [&file_system, path] {
       return RemoveFileIfPresent(file_system, path).ok();
     });
     is_changing_marker_ = false;
@@ -175,8 +175,9 @@ Task<StatusOr<proto::LogEvidence>> LogWitness::CollectEvidence() {
   auto list_parts = [&file_system = runtime_.file_system, path = data_directory_] {
     return ListStoredPartIds(file_system, path);
   };
-  CO_ASSIGN_OR_RETURN(std::set<PartId> part_ids,
-                      co_await RunOnWorker(runtime_.workers, Lane::kScan, std::move(list_parts)));
+  CO_ASSIGN_OR_RETURN(
+      std::set<PartId> part_ids,
+      co_await RunOnWorker(runtime_.workers, Lane::kBackground, std::move(list_parts)));
   if (journals_ == nullptr) co_return absl::UnavailableError("the node is starting");
   if (keeper_.HasLostFiles()) co_return absl::DataLossError("the node has lost files");
 

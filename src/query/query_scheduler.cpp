@@ -54,7 +54,8 @@ Task<> QueryScheduler::ExecuteSlice(std::shared_ptr<Slice> slice,
     slice->slow_read_time = GetSlowReadTime() - earlier_slow_read_time;
     return has_more;
   };
-  slice->result.SetValue(co_await RunQueryJob(runtime_.workers, Lane::kQuery, std::move(work)));
+  slice->result.SetValue(
+      co_await RunQueryJob(runtime_.workers, Lane::kBackground, std::move(work)));
   last_progress_time_ = runtime_.clock.GetTime();
   if (slice->is_abandoned) --abandoned_slice_count_;
 }

@@ -21,8 +21,8 @@ bool IsSlowReadError(const Status& status);
 // For a client whose query has exceeded its timeout.
 Status MakeQueryTimeoutError(Duration timeout);
 
-// Admits the queries on a node's replicas, and interleaves their slices on Lane::kQuery. Each query
-// has one job at a time, so a short query waits for slices, not for whole queries.
+// Admits the queries on a node's replicas, and interleaves their slices on Lane::kBackground. Each
+// query has one job at a time, so a short query waits for slices, not for whole queries.
 class QueryScheduler {
   struct Slice;
 

@@ -335,8 +335,8 @@ Task<StatusOr<proto::ExportResponse>> QueryService::HandleExport(proto::ExportRe
   auto query = [scan = std::move(scan), request](ReadContext& context) {
     return ReadExportPage(scan, request, context);
   };
-  CO_ASSIGN_OR_RETURN(ExportPage page, co_await RunJob(scan_jobs_, Lane::kScan, kExportPageTimeout,
-                                                       std::move(query)));
+  CO_ASSIGN_OR_RETURN(ExportPage page, co_await RunJob(scan_jobs_, Lane::kBackground,
+                                                       kExportPageTimeout, std::move(query)));
   response.set_rows(std::move(page.rows));
   if (page.resume_row.empty() && window_last == remaining_range.last) co_return response;
 

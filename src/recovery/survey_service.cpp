@@ -105,7 +105,7 @@ Task<StatusOr<proto::SurveyNodeResponse>> SurveyService::HandleSurveyNode(
   proto::SurveyNodeResponse response;
   if (request.should_fence()) {
     const StatusOr<uint64_t> available_bytes =
-        co_await RunOnWorker(runtime_.workers, Lane::kMetadata,
+        co_await RunOnWorker(runtime_.workers, Lane::kSync,
                              [&file_system = runtime_.file_system, path = directory_->GetPath()] {
                                return file_system.GetAvailableBytes(path);
                              });
@@ -154,7 +154,7 @@ Task<StatusOr<proto::SurveyReplicaResponse>> SurveyService::HandleSurveyReplica(
   const HashRange range = FromProto(request.hash_range());
   const LogIndex journal_index = FindLowestJournalIndex(*journals_, range);
   CO_ASSIGN_OR_RETURN(proto::SurveyReplicaResponse response,
-                      co_await RunOnWorker(runtime_.workers, Lane::kMetadata,
+                      co_await RunOnWorker(runtime_.workers, Lane::kSync,
                                            [&file_system = runtime_.file_system,
                                             path = directory_->GetPath(), journal_index] {
                                              return ListPartFiles(file_system, path, journal_index);

@@ -180,7 +180,7 @@ Task<Status> TopologyKeeper::WriteFile() {
   const uint64_t revision = latest_revision_;
   proto::StoredTopology contents = latest_;
   const Status status =
-      co_await RunOnWorker(runtime_.workers, Lane::kMetadata,
+      co_await RunOnWorker(runtime_.workers, Lane::kSync,
                            [&file_system = runtime_.file_system, directory = data_directory_,
                             guard = directory_guard_, contents] {
                              RETURN_IF_ERROR(guard->CheckPaths());
@@ -196,7 +196,7 @@ Task<Status> TopologyKeeper::WriteFile() {
 
 Task<> TopologyKeeper::WaitForChange() {
   const auto handle = co_await RunOnWorker(
-      runtime_.workers, Lane::kMetadata,
+      runtime_.workers, Lane::kSync,
       [&file_system = runtime_.file_system, path = JoinPath(data_directory_, kTopologyFileName)] {
         return file_system.OpenFile(path, OpenMode::kPath);
       });
@@ -214,7 +214,7 @@ Task<> TopologyKeeper::RunWriteLoop() {
   Clock& clock = runtime_.clock;
   // A crash in WriteFile leaves this file, and the topology may never change again.
   const Status removal = co_await RunOnWorker(
-      runtime_.workers, Lane::kMetadata,
+      runtime_.workers, Lane::kSync,
       [&file_system = runtime_.file_system,
        path = JoinPath(data_directory_, kTopologyFileName).append(kTemporarySuffix)] {
         return RemoveFileIfPresent(file_system, path);

@@ -107,7 +107,7 @@ Task<StatusOr<std::shared_ptr<RowBatch>>> ParseRequestRows(WorkerPool& workers, 
     return RowBatch::Parse(std::move(*request.mutable_rows()), FromProto(request.hash_range()),
                            {versions.data(), size_t(versions.size())});
   };
-  co_return co_await RunOnWorker(workers, Lane::kBackfill, std::move(parse));
+  co_return co_await RunOnWorker(workers, Lane::kBackground, std::move(parse));
 }
 
 }  // namespace
@@ -126,7 +126,7 @@ Task<StatusOr<proto::CompareOrderResponse>> CompareStoredOrder(const NodeContext
   // Like the write, and unlike a read, this needs no lost part that cannot have the rows.
   CO_ASSIGN_OR_RETURN(CandidateParts candidates,
                       batch->SelectCandidates(replica->GetState().GetIndex(), 0));
-  co_return co_await RunOnWorker(workers, Lane::kBackfill,
+  co_return co_await RunOnWorker(workers, Lane::kBackground,
                                  [batch, parts = std::move(candidates.parts), max_kept_version] {
                                    return CompareParts(*batch, parts, max_kept_version);
                                  });
@@ -155,7 +155,7 @@ Task<StatusOr<proto::ListTiesResponse>> ListStoredTies(const NodeContext& contex
     }
   }
   auto list_ties = [batch, parts = std::move(parts)] { return ListTiesInParts(*batch, parts); };
-  auto response = co_await RunOnWorker(workers, Lane::kBackfill, std::move(list_ties));
+  auto response = co_await RunOnWorker(workers, Lane::kBackground, std::move(list_ties));
   if (response.ok()) co_return response;
   co_return MakeError(StatusCode::kUnavailable, "cannot read a part: {}", response.status());
 }
@@ -173,7 +173,7 @@ Task<StatusOr<proto::LowerOrderResponse>> LowerStoredOrder(const NodeContext& co
     return std::make_shared<const OrderChanges>(std::move(changes));
   };
   auto changes =
-      co_await RunOnWorker(context.runtime.workers, Lane::kBackfill, std::move(sort_changes));
+      co_await RunOnWorker(context.runtime.workers, Lane::kBackground, std::move(sort_changes));
   CO_ASSIGN_OR_RETURN(const auto replica,
                       co_await FindCurrentReplica(context, replicas, hash_range));
   if (!context.topology->HasFeature(kOrderStampFeature)) {

@@ -71,7 +71,7 @@ Task<> ReplicaLifecycle::RemoveUnreadJournals() {
   std::set<ReplicaId> kept_ids;
   for (const ShardState* state : context_.shard_states) kept_ids.insert(state->GetReplicaId());
   const Status status = co_await RunOnWorker(
-      context_.runtime.workers, Lane::kMetadata,
+      context_.runtime.workers, Lane::kSync,
       [&file_system = context_.runtime.file_system, directory = context_.data_directory,
        guard = context_.directory_guard, kept_ids = std::move(kept_ids)] {
         RETURN_IF_ERROR(guard->CheckPaths());
@@ -296,7 +296,7 @@ Task<> ReplicaLifecycle::RemoveJournal(ReplicaId replica_id, std::vector<PartId>
   }
   while (true) {
     const Status status = co_await RunOnWorker(
-        context_.runtime.workers, Lane::kMetadata,
+        context_.runtime.workers, Lane::kSync,
         [&file_system = context_.runtime.file_system, directory = context_.data_directory,
          guard = context_.directory_guard, replica_id] {
           RETURN_IF_ERROR(guard->CheckPaths());

@@ -54,11 +54,11 @@ Task<StatusOr<std::string>> QueryRouter::ComputeAggregates(proto::AggregateReque
     if (!reply) break;
     std::string& groups = *reply->response.mutable_groups();
     CO_RETURN_IF_ERROR(co_await RunQueryJob(
-        runtime_.workers, Lane::kQueryResult,
+        runtime_.workers, Lane::kCompute,
         [table, groups = std::move(groups)] { return table->MergeGroups(groups); }));
     fan_out.SetResultSize(table->GetMemoryBytes());
   }
-  co_return co_await RunQueryJob(runtime_.workers, Lane::kQueryResult, [table] {
+  co_return co_await RunQueryJob(runtime_.workers, Lane::kCompute, [table] {
     const GroupTable final_table = std::move(*table);  // Freed here, not on the event loop.
     return final_table.RenderJson();
   });
@@ -92,7 +92,7 @@ Task<StatusOr<std::shared_ptr<const RowPage>>> QueryRouter::ReadPage(proto::Scan
       if (!reply) break;
       const RangeCall next_call{reply->call.hash_range, reply->response.manifest_version()};
       CO_ASSIGN_OR_RETURN(const std::optional<ScanKey> last_key,
-                          co_await RunQueryJob(runtime_.workers, Lane::kQueryResult,
+                          co_await RunQueryJob(runtime_.workers, Lane::kCompute,
                                                [page, response = std::move(reply->response)] {
                                                  return MergeRows(response, *page);
                                                }));
@@ -136,7 +136,7 @@ Task<StatusOr<std::shared_ptr<const RowPage>>> QueryRouter::ReadLatestPage(
       CO_ASSIGN_OR_RETURN(auto reply, co_await fan_out.WaitForReply());
       if (!reply) break;
       CO_ASSIGN_OR_RETURN(const std::optional<ScanKey> key,
-                          co_await RunQueryJob(runtime_.workers, Lane::kQueryResult,
+                          co_await RunQueryJob(runtime_.workers, Lane::kCompute,
                                                [page, response = std::move(reply->response)] {
                                                  return MergeRows(response, *page);
                                                }));

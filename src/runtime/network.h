@@ -52,6 +52,12 @@ class Connection {
   virtual void SetResetOnClose(bool /*is_enabled*/) {}
   // While disabled, neither HandleData nor an end of stream is delivered.
   virtual void SetReadingEnabled(bool is_enabled) = 0;
+  // From now on, HandleData may get no bytes when some have arrived, which saves their copy.
+  virtual void DiscardInput() {}
+  // Bounds later reads from the socket, so that what a handler does not want yet stays there.
+  virtual void SetMaxReadSize(size_t /*size*/) {}
+  // The peer's IP address, or empty if it is unknown. It may make a system call.
+  virtual std::string GetPeerHost() const { return {}; }
   // With TLS, whether the peer's certificate has kAdminRoleName. Valid once data has arrived.
   virtual bool HasAdminRights() const { return true; }
   // For messages: the step of connecting that is in progress, or empty once it is connected.

@@ -145,9 +145,10 @@ class BufferedFile : public File {
  protected:
   // May read less than output holds.
   StatusOr<size_t> ReadOnce(uint64_t offset, std::span<char> output, ReadMode mode) const {
+    std::optional<internal::ReadPriority::ReadSlot> slot;
     std::optional<PendingDiskCall> call;
     if (mode == ReadMode::kBlocking) {
-      internal::ReadPriority::WaitForUrgentJobs();
+      slot.emplace();
       call.emplace("read", path_);
     }
     const iovec buffer{output.data(), output.size()};

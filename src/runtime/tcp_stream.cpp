@@ -5,6 +5,7 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "common/bytes.h"
@@ -124,6 +125,12 @@ std::string TcpStream::GetPeerAddress() const {
   return is_connected ? FormatAddress(address) : "a disconnected peer";
 }
 
+std::string TcpStream::GetPeerHost() const {
+  const std::string address = GetPeerAddress();
+  const size_t port_offset = address.rfind(':');
+  return port_offset == std::string::npos ? "" : address.substr(0, port_offset);
+}
+
 void TcpStream::HandleEvents(uint32_t events) {
   if (is_half_closed_ && (events & (EPOLLERR | EPOLLHUP)) != 0) {
     return Fail(MakeSocketError("send", ECONNRESET));
@@ -176,14 +183,16 @@ void TcpStream::ReleaseSendQueue() {
 }
 
 bool TcpStream::ReadAvailableBytes() {
-  const std::span<char> buffer = context_.receive_buffer;
   bool is_destroyed = false;
   is_destroyed_ = &is_destroyed;
   for (int read_count = 0; read_count < kMaxReadsPerEvent && !is_destroyed && ShouldRead();
        ++read_count) {
-    const ssize_t size = recv(GetDescriptor(), buffer.data(), buffer.size(), 0);
+    const std::span<char> buffer =
+        context_.receive_buffer.first(std::min(context_.receive_buffer.size(), max_read_size_));
+    const ssize_t size =
+        recv(GetDescriptor(), buffer.data(), buffer.size(), is_discarding_ ? MSG_TRUNC : 0);
     if (size > 0) {
-      handler_->HandleData({buffer.data(), size_t(size)});
+      handler_->HandleData({buffer.data(), is_discarding_ ? 0 : size_t(size)});
     } else if (size == 0) {
       DeferWork();  // The peer may have closed only its own direction, so writing continues.
       is_half_closed_ = handler_->HandleEndOfInput();

@@ -16,36 +16,23 @@
 namespace waybill::internal {
 namespace {
 
-enum class ReadClass : uint8_t { kUrgent, kNormal, kYielding };
-
 struct LaneSettings {
+  Lane lane;
   const char* thread_name;
   size_t max_thread_count;
-  int nice_increment = 0;
-  ReadClass read_class = ReadClass::kNormal;
 };
 
-// In the order of Lane.
 constexpr std::array kLaneSettings = {
-    LaneSettings{"wb-sync", 4},
-    LaneSettings{"wb-compute", 4},
-    LaneSettings{"wb-parse", 2},
-    LaneSettings{"wb-duplicates", 8, 0, ReadClass::kUrgent},
-    LaneSettings{"wb-read", 12, 0, ReadClass::kYielding},
-    LaneSettings{"wb-backfill", 8, 0, ReadClass::kYielding},
-    LaneSettings{"wb-backlog", 4},
-    LaneSettings{"wb-handshake", 2},
-    LaneSettings{"wb-metadata", 2},
-    LaneSettings{"wb-scan", 4, 10, ReadClass::kYielding},
-    LaneSettings{"wb-query", 2, 10, ReadClass::kYielding},
-    LaneSettings{"wb-query-result", 2, 10},
-    LaneSettings{"wb-background", 4, 10},
-    LaneSettings{"wb-tier-merge", 4, 10},
-    LaneSettings{"wb-transfer", 4, 10, ReadClass::kYielding},
-    LaneSettings{"wb-backup", 64, 10},  // DirectoryWorker gives each directory eight.
+    LaneSettings{Lane::kSync, "wb-sync", 8},
+    LaneSettings{Lane::kCompute, "wb-compute", 8},
+    LaneSettings{Lane::kDuplicateCheck, "wb-duplicates", 16},
+    LaneSettings{Lane::kRead, "wb-read", 16},
+    LaneSettings{Lane::kBackground, "wb-background", 16},
+    LaneSettings{Lane::kBackup, "wb-backup", 64},  // DirectoryWorker gives each directory eight.
 };
 static_assert(kLaneSettings.size() == size_t(Lane::kBackup) + 1);
 
+constexpr int kBackgroundNiceIncrement = 10;
 constexpr Duration kThreadRetryDelay = 100ms;
 
 }  // namespace
@@ -100,10 +87,14 @@ class ThreadPool::LaneThreads {
  private:
   void RunJobs() {
     pthread_setname_np(pthread_self(), settings_.thread_name);
-    std::ignore = nice(settings_.nice_increment);  // On Linux it affects only this thread.
+    const Lane lane = settings_.lane;
+    // On Linux it affects only this thread.
+    if (lane >= Lane::kBackground) std::ignore = nice(kBackgroundNiceIncrement);
     ReadPriority& priority = pool_.read_priority_;
-    if (settings_.read_class == ReadClass::kYielding) priority.MakeThreadYield();
-    const bool is_urgent = settings_.read_class == ReadClass::kUrgent;
+    if (lane == Lane::kRead || lane == Lane::kBackground) {
+      priority.MakeThreadYield(lane == Lane::kBackground);
+    }
+    const bool is_urgent = lane == Lane::kDuplicateCheck;
     while (std::unique_ptr<Job> job = TakeJob()) {
       if (is_urgent) priority.BeginUrgentJob();
       job->work();
@@ -137,6 +128,7 @@ class ThreadPool::LaneThreads {
 ThreadPool::ThreadPool(Reactor& reactor)
     : reactor_(reactor), completion_notifier_(reactor, [this] { RunCompletions(); }) {
   for (const LaneSettings& settings : kLaneSettings) {
+    WAYBILL_CHECK(size_t(settings.lane) == lanes_.size());
     lanes_.push_back(std::make_unique<LaneThreads>(*this, settings));
   }
 }

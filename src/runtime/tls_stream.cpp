@@ -186,7 +186,7 @@ void TlsStream::StartHandshakeStep(std::string_view input) {
   handshake_->has_started = handshake_->is_step_running = true;
   UpdateSocketReading();
   context_.helper_threads.SubmitJob(
-      Lane::kHandshake, [handshake = handshake_] { handshake->RunStep(); },
+      Lane::kCompute, [handshake = handshake_] { handshake->RunStep(); },
       [this, handshake = handshake_] {
         if (!handshake->is_ended) FinishHandshakeStep();
       });

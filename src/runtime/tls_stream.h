@@ -39,6 +39,8 @@ class TlsStream final : public Connection, private ConnectionHandler, private Ev
   }
   void SetReadingEnabled(bool is_enabled) override;
   std::string_view GetPendingStep() const override { return socket_.GetPendingStep(); }
+  void SetMaxReadSize(size_t size) override { socket_.SetMaxReadSize(size); }
+  std::string GetPeerHost() const override { return socket_.GetPeerHost(); }
   bool HasAdminRights() const override { return has_admin_rights_; }
 
  private:

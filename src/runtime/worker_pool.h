@@ -12,21 +12,12 @@ namespace waybill {
 // Each lane has its own threads and queue, so that slow work never delays an acknowledgement.
 // Callers bound the number of jobs that they submit. Jobs of one lane may run in any order.
 enum class Lane : uint8_t {
-  kSync,            // Writes and syncs that an acknowledgement waits for.
-  kCompute,         // Sorting and encoding of large writes.
-  kParse,           // Parsing of large request bodies.
-  kDuplicateCheck,  // Of live batches. The reads of lookups, queries and transfers wait for it.
-  kRead,            // Lookups and other reads that miss the caches.
-  kBackfill,        // Duplicate checks of batches with many late or repeated events.
-  kBacklogMerge,    // Insert merges and their checks, while their backlog threatens to stop writes.
-  kHandshake,       // The public-key operations of TLS handshakes.
-  kMetadata,        // Journals, deletions and directory operations.
-  kScan,            // Exports, at a low CPU priority.
-  kQuery,           // Short slices of filtered scans and aggregates, at a low CPU priority.
-  kQueryResult,     // Combines and renders the replies of a query. It never waits for a disk.
-  kBackground,      // Insert merges, live transfers and verification, at a low CPU priority.
-  kTierMerge,       // The other merges and their checks, which take long, at a low CPU priority.
-  kTransfer,        // The reads and writes of bulk transfers, at a low CPU priority.
+  kSync,     // Writes, syncs and directory operations that other work waits for.
+  kCompute,  // Parsing, sorting, encoding and handshakes. It never waits for a disk.
+  // The three priorities of disk reads, highest first. See runtime/read_priority.h.
+  kDuplicateCheck,  // Reads that an acknowledgement waits for.
+  kRead,            // Lookups, and other work that must keep up with the clients.
+  kBackground,      // Merges, queries, exports, transfers and verification, at a low CPU priority.
   kBackup,          // Calls to the backup file system, which may hang, at a low CPU priority.
 };
 

@@ -49,7 +49,7 @@ StatusOr<DiskSpaceMonitor::Reservation> DiskSpaceMonitor::ReserveBytes(uint64_t 
 Task<> DiskSpaceMonitor::RunPolling() {
   while (true) {
     const auto [available_bytes, capacity_bytes] =
-        co_await RunOnWorker(runtime_.workers, Lane::kMetadata,
+        co_await RunOnWorker(runtime_.workers, Lane::kSync,
                              [&file_system = runtime_.file_system, directory = directory_] {
                                return std::pair{file_system.GetAvailableBytes(directory),
                                                 file_system.GetCapacityBytes(directory)};

@@ -21,7 +21,7 @@ Status GetStatus(const StatusOr<Value>& result) {
 template <typename Work>
 Task<std::invoke_result_t<Work&>> RunStartUpJob(Runtime& runtime, Work work) {
   for (bool is_first_attempt = true;; is_first_attempt = false) {
-    auto result = co_await RunOnWorker(runtime.workers, Lane::kMetadata, work);
+    auto result = co_await RunOnWorker(runtime.workers, Lane::kSync, work);
     if (!absl::IsResourceExhausted(GetStatus(result))) co_return result;
     if (is_first_attempt) LogWarning("waiting for space to start", {{"error", GetStatus(result)}});
     co_await SleepFor(runtime.clock, kStorageRetryDelay);

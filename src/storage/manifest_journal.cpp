@@ -229,13 +229,13 @@ Task<Status> ManifestJournal::WriteSnapshot() {
     RETURN_IF_ERROR(file->ReplaceContents(bytes));
     return bytes.size();
   };
-  CO_ASSIGN_OR_RETURN(snapshot_bytes_, co_await RunOnWorker(runtime_.workers, Lane::kMetadata,
+  CO_ASSIGN_OR_RETURN(snapshot_bytes_, co_await RunOnWorker(runtime_.workers, Lane::kSync,
                                                             std::move(write_snapshot)));
   co_return OkStatus();
 }
 
 Task<Status> ManifestJournal::WriteEdits(bool should_sync) {
-  return RunOnWorker(runtime_.workers, Lane::kMetadata,
+  return RunOnWorker(runtime_.workers, Lane::kSync,
                      [file = file_, should_sync, bytes = std::exchange(pending_edits_, {})] {
                        return file->AppendBytes(bytes, should_sync);
                      });

@@ -38,7 +38,7 @@ RemovalResult UnlinkFileIfPresent(FileSystem& file_system, const std::string& pa
 Task<> FreeSpaceGradually(Runtime& runtime, std::shared_ptr<UnlinkedFile> file,
                           uint64_t step_bytes) {
   while (file) {
-    file = co_await RunOnWorker(runtime.workers, Lane::kMetadata,
+    file = co_await RunOnWorker(runtime.workers, Lane::kSync,
                                 [remainder = std::move(file), step_bytes]() mutable {
                                   if (!remainder->FreeBytes(step_bytes)) remainder.reset();
                                   return remainder;
@@ -144,7 +144,7 @@ Task<Status> PartFiles::PublishFiles(std::vector<PartId> moved_ids,
     for (const PartId id : status.ok() ? discarded_ids : all_ids) staging.DiscardFile(id);
     return status;
   };
-  co_return co_await jobs_.RunJob(Lane::kMetadata, std::move(publish_files));
+  co_return co_await jobs_.RunJob(Lane::kSync, std::move(publish_files));
 }
 
 void PartFiles::ScheduleRemoval(PartId id, Readers readers) {
@@ -200,7 +200,7 @@ Task<Status> PartFiles::RemoveFiles(std::vector<PartId> ids) {
     return results;
   };
   CO_ASSIGN_OR_RETURN(std::vector<RemovalResult> results,
-                      co_await jobs_.RunJob(Lane::kMetadata, std::move(remove_files)));
+                      co_await jobs_.RunJob(Lane::kSync, std::move(remove_files)));
 
   Status first_error;
   for (size_t index = 0; index < ids.size(); ++index) {

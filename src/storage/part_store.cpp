@@ -149,7 +149,7 @@ Task<StatusOr<PartDescription>> PartStore::DescribePart(PartId id) {
   const Entry* entry = FindReadableEntry(id);
   if (entry == nullptr) co_return MakeNotStoredError(id);
   if (entry->memory_copy) co_return PartDescription{cluster_id_, entry->state->part->GetInfo()};
-  co_return co_await RunOnWorker(runtime_.workers, Lane::kMetadata,
+  co_return co_await RunOnWorker(runtime_.workers, Lane::kSync,
                                  [&file_system = runtime_.file_system, path = entry->state->path] {
                                    return Part::DescribeFile(file_system, path);
                                  });

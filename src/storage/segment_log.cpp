@@ -180,7 +180,7 @@ Task<Status> SegmentLog::EraseRecords(std::set<PartId> ids,
       return EraseHeaders(file_system, path, generation, ids, kept_offsets);
     };
     CO_ASSIGN_OR_RETURN(const std::vector<PartId> erased_ids,
-                        co_await jobs_.RunJob(Lane::kMetadata, std::move(erase_headers)));
+                        co_await jobs_.RunJob(Lane::kSync, std::move(erase_headers)));
     for (const PartId id : erased_ids) {
       const auto found = std::ranges::find(segment->part_ids, id);
       if (found == segment->part_ids.end()) continue;
@@ -382,7 +382,7 @@ Task<Status> SegmentLog::ReclaimSegments() {
     if (!segment->pin.expired()) continue;
     const bool is_recycled = segment->is_preallocated && spares_.size() < kMaxSpareCount;
     const Status status = co_await jobs_.RunJob(
-        Lane::kMetadata, [file = segment->file, is_recycled, generation = runtime_.random()] {
+        Lane::kSync, [file = segment->file, is_recycled, generation = runtime_.random()] {
           return is_recycled ? file->ChangeGeneration(generation) : file->RemoveFile();
         });
     if (!status.ok()) {
@@ -411,7 +411,7 @@ Task<Status> SegmentLog::ZeroFillChunk() {
     return is_complete;
   };
   CO_ASSIGN_OR_RETURN(const bool is_complete,
-                      co_await jobs_.RunJob(Lane::kMetadata, std::move(preallocate)));
+                      co_await jobs_.RunJob(Lane::kSync, std::move(preallocate)));
   if (is_complete) AddSpare(std::move(incomplete_spare_), /*is_recycled=*/false);
   co_return OkStatus();
 }

@@ -1,7 +1,6 @@
 """Faults that last, and that leave a process running."""
 
 import contextlib
-import re
 import signal
 import time
 
@@ -149,19 +148,6 @@ def test_shard_on_two_racks_moves_to_a_third(new_cluster):
     name = add_node(cluster, "rack-2")
     run_operation(cluster, "node", "replace", "node-1", name)
     assert count_replicas(cluster).keys() == {"node-0", "node-2", name}
-
-
-def test_tier_merges_have_their_own_threads(faulty_cluster, failing_io):
-    cluster = faulty_cluster
-    save_merged_part(cluster)
-    failing_io.start_hanging("sync", "*/data/staging/0*")
-    run_operation(cluster, "shard", "split", 1)  # The halves rewrite that part.
-
-    def has_tier_merge_job(name):
-        metrics = cluster.get_api(name).get_response("/metrics").body
-        return re.search(rb'waybill_worker_jobs{lane="wb-tier-merge"} [1-9]', metrics)
-
-    wait_until(lambda: any(map(has_tier_merge_job, NODE_NAMES)), "a job in the lane")
 
 
 def test_shard_without_two_working_disks_refuses_writes_as_without_a_quorum(

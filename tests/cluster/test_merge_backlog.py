@@ -1,6 +1,7 @@
 """A backlog of insert parts is merged at the normal CPU priority."""
 
 import os
+import re
 from pathlib import Path
 
 from harness.events import make_batch, make_event, make_shipment_id
@@ -8,12 +9,14 @@ from harness.failing_io import FailingIo
 from harness.waiting import wait_until
 
 
-def has_backlog_thread(pid):
-    return any(
-        path.read_text() == "wb-backlog\n"
+def get_read_lane_written_bytes(pid):
+    """Of the lane's threads at the normal priority. Only a merge makes them write."""
+    return sum(
+        int(re.search(r"wchar: (\d+)", (path.parent / "io").read_text())[1])
+        for path in Path(f"/proc/{pid}/task").glob("*/comm")
+        if path.read_text() == "wb-read\n"
         and os.getpriority(os.PRIO_PROCESS, int(path.parent.name))
         == os.getpriority(os.PRIO_PROCESS, pid)
-        for path in Path(f"/proc/{pid}/task").glob("*/comm")
     )
 
 
@@ -34,4 +37,6 @@ def test_backlog_is_merged_at_the_normal_priority(new_cluster, tmp_path):
     finally:
         failing_io.stop_failures()
     api.save_events(make_batch(10))
-    wait_until(lambda: any(map(has_backlog_thread, pids)), "a thread for the backlog")
+    wait_until(
+        lambda: sum(map(get_read_lane_written_bytes, pids)) > 1_000_000, "a merge of the backlog"
+    )

@@ -93,7 +93,7 @@ Task<StatusOr<ParsedBatch>> ParseOnWorkers(EndpointCall& call, std::shared_ptr<P
     CO_RETURN_IF_ERROR(ReserveBatchMemory(
         *job->reservation, std::max(job->parser.EstimateMemorySize(), kMinParseJobSize)));
     CO_ASSIGN_OR_RETURN(const bool is_complete,
-                        co_await RunOnWorker(call.runtime.workers, Lane::kParse,
+                        co_await RunOnWorker(call.runtime.workers, Lane::kCompute,
                                              [job] { return job->parser.ParseStep(); }));
     if (is_complete) co_return job->parser.TakeBatch();
   }

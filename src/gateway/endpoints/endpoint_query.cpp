@@ -144,9 +144,8 @@ EndpointResult AnswerQuery(EndpointCall& call, QueryBody body, Duration timeout)
                             MakeCursorSuffix(call, page->GetManifestVersion())] {
       return RenderPage(*page, prefix, suffix);
     };
-    CO_ASSIGN_OR_RETURN(
-        response.body,
-        co_await RunQueryJob(call.runtime.workers, Lane::kQueryResult, std::move(render_page)));
+    CO_ASSIGN_OR_RETURN(response.body, co_await RunQueryJob(call.runtime.workers, Lane::kCompute,
+                                                            std::move(render_page)));
   }
   co_return response;
 }

@@ -28,10 +28,9 @@ constexpr int kCheckTimeFactor = 4;
 // At a low priority, insert merges starve on busy processors until their backlog stops the writes,
 // whose refusals then keep the processors busy.
 Lane SelectLane(bool is_insert_merge, const PartIndex& index, const ReplicaOptions& options) {
-  if (!is_insert_merge) return Lane::kTierMerge;
   const bool has_backlog = index.GetInsertPartBytes() >= 2 * options.merge.max_insert_merge_bytes ||
                            index.GetInsertParts().size() >= options.write.max_unmerged_parts / 2;
-  return has_backlog ? Lane::kBacklogMerge : Lane::kBackground;
+  return is_insert_merge && has_backlog ? Lane::kRead : Lane::kBackground;
 }
 
 // How long a transfer of byte_count bytes may take: a fixed time, and the rest at a minimum rate.

@@ -97,7 +97,7 @@ Task<> NodeTransfers::RunCleanup() {
     });
     if (ids.empty()) continue;
     const OperationSequencer::Ticket ticket(sequencer_, ids);
-    co_await RunOnWorker(runtime_.workers, Lane::kTransfer,
+    co_await RunOnWorker(runtime_.workers, Lane::kBackground,
                          [staging = store_.GetStagingArea(), ids] {
                            for (const PartId id : ids) staging.DiscardPartialFile(id);
                            return true;

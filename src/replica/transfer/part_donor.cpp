@@ -51,7 +51,7 @@ Task<StatusOr<std::string>> PartDonor::ReadChunk(proto::FetchPartRequest request
   }
   if (!part) co_return std::string();
   if (!part->GetMemoryBytes().empty()) co_return ReadRequestedBytes(*part, request);
-  const Lane lane = request.is_bulk() ? Lane::kTransfer : Lane::kRead;
+  const Lane lane = request.is_bulk() ? Lane::kBackground : Lane::kRead;
   co_return co_await RunOnWorker(
       context_.runtime.workers, lane,
       [part, request = std::move(request)] { return ReadRequestedBytes(*part, request); });

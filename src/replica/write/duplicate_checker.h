@@ -60,9 +60,9 @@ class DuplicateChecker {
   Reconciler& reconciler_;
   // Checks of a few late events, and checks that may read the disk for much of their batch.
   JobQueue live_jobs_{Lane::kDuplicateCheck};
-  JobQueue backfill_jobs_{Lane::kBackfill};
+  JobQueue backfill_jobs_{Lane::kRead};
   // Live batches that are as costly as a backfill. They neither wait for one nor delay live_jobs_.
-  JobQueue partly_late_jobs_{Lane::kBackfill};
+  JobQueue partly_late_jobs_{Lane::kRead};
   TaskScope tasks_;
 };
 

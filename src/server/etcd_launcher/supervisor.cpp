@@ -43,7 +43,7 @@ Task<> WaitForExit(Runtime& runtime, pid_t pid, FileDescriptor output, LogWriter
       log_writer.WriteLine(line);
     });
   };
-  result.SetValue(co_await RunOnWorker(runtime.workers, Lane::kMetadata, std::move(relay_output)));
+  result.SetValue(co_await RunOnWorker(runtime.workers, Lane::kSync, std::move(relay_output)));
 }
 
 // etcd ends a graceful stop by raising the signal again.
@@ -107,7 +107,7 @@ class Supervisor {
     auto read_directory = [path = config_.data_directory] { return ReadMemberDirectory(path); };
     CO_ASSIGN_OR_RETURN(
         const etcd::DirectorySummary directory,
-        co_await RunOnWorker(runtime_.workers, Lane::kScan, std::move(read_directory)));
+        co_await RunOnWorker(runtime_.workers, Lane::kBackground, std::move(read_directory)));
     if (directory.state() == etcd::DirectorySummary::INTACT &&
         directory.last_index() >= launch_.last_index &&
         (member_id_ == 0 || directory.member_id() == member_id_)) {
@@ -311,7 +311,8 @@ class Supervisor {
       ReadMemberDirectory(path, &tail).IgnoreError();
       return tail.SerializeAsString();
     };
-    std::string body = co_await RunOnWorker(runtime_.workers, Lane::kScan, std::move(read_tail));
+    std::string body =
+        co_await RunOnWorker(runtime_.workers, Lane::kBackground, std::move(read_tail));
     (co_await CallMember(runtime_, tls_, std::move(peer_url), kLogTailTarget, std::move(body)))
         .IgnoreError();
   }

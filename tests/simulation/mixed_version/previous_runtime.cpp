@@ -15,13 +15,18 @@ Callback MakeEvent(Callback callback) {
 }
 
 // Both releases have the same enumerators, of which these are the last.
-static_assert(int(previous_release::Lane::kBackup) == int(Lane::kBackup));
 static_assert(int(previous_release::OpenMode::kPath) == int(OpenMode::kPath));
 static_assert(int(previous_release::ReadMode::kCachedOnly) == int(ReadMode::kCachedOnly));
 
 template <typename Target, typename Source>
 Target ConvertEnum(Source value) {
   return Target(int(value));
+}
+
+// The simulator distinguishes only the jobs that wait for a disk.
+Lane ConvertLane(previous_release::Lane lane) {
+  using enum previous_release::Lane;
+  return lane == kCompute || lane == kParse ? Lane::kCompute : Lane::kRead;
 }
 
 class ClockAdapter final : public previous_release::Clock {
@@ -49,7 +54,7 @@ class WorkerPoolAdapter final : public previous_release::WorkerPool {
   void SubmitJob(previous_release::Lane lane, Callback work, Callback on_done) override {
     auto owned_work = std::make_unique<Callback>(std::move(work));
     Callback run_work = [&work = *owned_work] { work(); };
-    workers_.SubmitJob(ConvertEnum<Lane>(lane), std::move(run_work),
+    workers_.SubmitJob(ConvertLane(lane), std::move(run_work),
                        MakeEvent([owned_work = std::move(owned_work),
                                   on_done = std::move(on_done)]() mutable { on_done(); }));
   }

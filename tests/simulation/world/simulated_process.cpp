@@ -145,8 +145,7 @@ Duration SimulatedProcess::DrawJobDelay(Lane lane) {
     scheduler_.IncrementCounter("process.long_job_delay");
     delay += random.DrawDuration(worker_options_.long_job_delay);
   }
-  if (lane != Lane::kCompute && lane != Lane::kParse)
-    delay += random.DrawDuration(worker_options_.disk_delay);
+  if (lane != Lane::kCompute) delay += random.DrawDuration(worker_options_.disk_delay);
   return delay;
 }
 

@@ -24,7 +24,7 @@ class AdvancingClock final : public Clock {
 
 TEST_F(QueryServiceTest, ExceptionOfAJobBecomesAnError) {
   const auto work = []() -> Status { throw std::runtime_error("no locale"); };
-  EXPECT_EQ(world_.RunTask(RunQueryJob(runtime_.workers, Lane::kQuery, work)).code(),
+  EXPECT_EQ(world_.RunTask(RunQueryJob(runtime_.workers, Lane::kBackground, work)).code(),
             StatusCode::kInternal);
 }
 

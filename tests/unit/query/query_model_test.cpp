@@ -86,16 +86,16 @@ TEST_P(QueryModelTest, CountAndExportMatchTheModel) {
     GroupTable table = GroupTable::Create(MakeCountRequest().grouping()).value();
     ASSERT_EQ(table.MergeGroups(count.value().groups()), OkStatus());
     EXPECT_THAT(table.RenderJson().value(), HasSubstr(fmt::format(":{}}}", expected.size())));
-    EXPECT_THAT(std::exchange(job_lanes_, {}), testing::Each(Lane::kQuery));
+    EXPECT_THAT(std::exchange(job_lanes_, {}), testing::Each(Lane::kBackground));
 
     auto request = MakeScanRequest<proto::ExportRequest>(hashes, times);
     ASSERT_EQ(ReadWholeExport(request), expected);
-    EXPECT_THAT(std::exchange(job_lanes_, {}), testing::Each(Lane::kScan));
+    EXPECT_THAT(std::exchange(job_lanes_, {}), testing::Each(Lane::kBackground));
     if (expected.empty()) continue;
     const auto cursor = expected.begin() + ptrdiff_t(random_() % expected.size());
     request.set_after_row(*cursor);
     ASSERT_EQ(ReadWholeExport(request), Rows(cursor + 1, expected.end()));
-    EXPECT_THAT(std::exchange(job_lanes_, {}), testing::Each(Lane::kScan));
+    EXPECT_THAT(std::exchange(job_lanes_, {}), testing::Each(Lane::kBackground));
   }
 }
 

@@ -82,7 +82,7 @@ class DuplicateCheckerTest : public testing::Test, private WorkerPool {
   void ReleaseBackfillJobs() {
     while (!held_jobs_.empty()) {
       for (auto& [work, on_done] : std::exchange(held_jobs_, {})) {
-        base_.workers.SubmitJob(Lane::kBackfill, std::move(work), std::move(on_done));
+        base_.workers.SubmitJob(Lane::kRead, std::move(work), std::move(on_done));
       }
       world_.RunFor(5ms);
     }
@@ -114,7 +114,7 @@ class DuplicateCheckerTest : public testing::Test, private WorkerPool {
  private:
   void SubmitJob(Lane lane, Callback work, Callback on_done) override {
     job_lanes_.push_back(lane);
-    if (lane == Lane::kBackfill) {
+    if (lane == Lane::kRead) {
       held_jobs_.emplace_back(std::move(work), std::move(on_done));
     } else {
       base_.workers.SubmitJob(lane, std::move(work), std::move(on_done));
@@ -138,7 +138,7 @@ TEST_F(DuplicateCheckerTest, BackfillsAreBoundedAndDoNotDelayALateRow) {
   const Check& live_check = StartCheck(kStoredRowCount - 1, 21);
   EXPECT_EQ(live_check.result, OkStatus());
   EXPECT_THAT(live_check.batch->GetRows(), SizeIs(20));
-  EXPECT_THAT(job_lanes_, ElementsAre(Lane::kBackfill, Lane::kBackfill, Lane::kDuplicateCheck));
+  EXPECT_THAT(job_lanes_, ElementsAre(Lane::kRead, Lane::kRead, Lane::kDuplicateCheck));
 
   ReleaseBackfillJobs();
   for (size_t index = 0; index < 10; ++index) {

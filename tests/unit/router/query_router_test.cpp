@@ -59,7 +59,7 @@ class QueryNode final : private SnapshotProvider, private WorkerPool {
   void ReportReadError(PartId, const Status& error) override { ADD_FAILURE() << error; }
 
   void SubmitJob(Lane lane, Callback work, Callback on_done) override {
-    EXPECT_EQ(lane, Lane::kQuery);
+    EXPECT_EQ(lane, Lane::kBackground);
     ++slice_count;
     base_.clock.StartTimer(
         base_.clock.GetTime() + slice_delay,

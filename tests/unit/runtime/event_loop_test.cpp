@@ -124,7 +124,7 @@ TEST_F(EventLoopTest, RunsJobsOnFewWorkersAndCompletesThemOnTheLoop) {
   }
   loop_.Run();
   EXPECT_FALSE(worker_threads.contains(loop_thread));
-  EXPECT_THAT(worker_threads.size(), testing::AllOf(testing::Ge(1), testing::Le(4)));
+  EXPECT_THAT(worker_threads.size(), testing::AllOf(testing::Ge(1), testing::Le(8)));
 }
 
 TEST_F(EventLoopTest, BlockedJobsDelayNeitherOtherLanesNorTheirOwn) {
@@ -139,7 +139,7 @@ TEST_F(EventLoopTest, BlockedJobsDelayNeitherOtherLanesNorTheirOwn) {
   release->count_down();
 }
 
-TEST_F(EventLoopTest, ReadWaitsForADuplicateCheckButDoesNotStarve) {
+TEST_F(EventLoopTest, EachLaneHasOneReadWhileADuplicateCheckRuns) {
   const auto start = std::make_shared<std::latch>(1);
   const auto release = std::make_shared<std::latch>(1);
   workers_.SubmitJob(
@@ -150,13 +150,22 @@ TEST_F(EventLoopTest, ReadWaitsForADuplicateCheckButDoesNotStarve) {
       },
       [] {});
   start->wait();
-  const auto measure_wait = [] {
-    const auto start_time = std::chrono::steady_clock::now();
-    internal::ReadPriority::WaitForUrgentJobs();
-    return std::chrono::steady_clock::now() - start_time;
-  };
-  EXPECT_GE(loop_.RunTask(RunOnWorker(workers_, Lane::kRead, measure_wait)), 100ms);
+  const auto read_count = std::make_shared<std::atomic<int>>();
+  const auto end_reads = std::make_shared<std::latch>(1);
+  for (const Lane lane : {Lane::kRead, Lane::kRead, Lane::kRead, Lane::kBackground}) {
+    const auto read = [read_count, end_reads] {
+      const internal::ReadPriority::ReadSlot slot;
+      ++*read_count;
+      end_reads->wait();
+    };
+    workers_.SubmitJob(lane, read, [] {});
+  }
+  while (*read_count < 2) std::this_thread::yield();
+  std::this_thread::sleep_for(20ms);
+  EXPECT_EQ(*read_count, 2);
   release->count_down();
+  while (*read_count < 4) std::this_thread::yield();
+  end_reads->count_down();
 }
 
 TEST_F(EventLoopTest, LowersOnlyTheBackgroundPriority) {

@@ -36,8 +36,8 @@ TEST(ThreadLimitTest, EveryLaneWorksOnceTheLimitIsReached) {
   WorkerPool& workers = loop.GetRuntime().workers;
   EXPECT_EQ(loop.RunTask(RunOnWorker(workers, Lane::kSync, [] { return 1; })), 1);
   const ThreadCreationFailure failure;
-  for (int count = 0; count < 100; ++count) workers.SubmitJob(Lane::kQuery, [] {}, nullptr);
-  EXPECT_EQ(loop.RunTask(RunOnWorker(workers, Lane::kQuery, [] { return 2; })), 2);
+  for (int count = 0; count < 100; ++count) workers.SubmitJob(Lane::kBackground, [] {}, nullptr);
+  EXPECT_EQ(loop.RunTask(RunOnWorker(workers, Lane::kBackground, [] { return 2; })), 2);
 }
 
 TEST(ThreadLimitTest, FirstJobRunsAfterTheLimitIsRaised) {

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <optional>
+#include <string_view>
+
+#include "common/status.h"
+#include "runtime/signal.h"
+
+namespace waybill {
+
+struct AdmissionRequest {
+  size_t cost = 1;       // In the unit of the queue's capacity.
+  uint64_t flow_id = 0;  // Requests with one id are served in order, and share one fair share.
+  TimePoint deadline = TimePoint::max();
+};
+
+// The queue in front of one resource; see docs/routing.md. Requests wait here, where they cost
+// nothing, and one that would wait too long is refused on arrival. Event loop thread only.
+class AdmissionQueue {
+ public:
+  // A share of the capacity, released on destruction. It must not outlive the queue.
+  class Ticket {
+   public:
+    Ticket() = default;
+    Ticket(Ticket&& other) noexcept { *this = std::move(other); }
+    Ticket& operator=(Ticket&& other) noexcept {
+      std::swap(queue_, other.queue_);
+      std::swap(cost_, other.cost_);
+      std::swap(start_time_, other.start_time_);
+      return *this;
+    }
+    ~Ticket() {
+      if (queue_ != nullptr) queue_->ReleaseTicket(*this);
+    }
+
+   private:
+    friend AdmissionQueue;
+
+    AdmissionQueue* queue_ = nullptr;
+    size_t cost_ = 0;  // 0 for the ticket that bypasses the capacity.
+    TimePoint start_time_;
+  };
+
+  // resource is a literal that completes "too many requests wait for ...". A request is admitted
+  // while less than capacity is in use, whatever its cost. max_delay bounds its wait plus the time
+  // for which tickets are held.
+  AdmissionQueue(Clock& clock, std::string_view resource, size_t capacity, Duration max_delay)
+      : clock_(clock), resource_(resource), capacity_(capacity), max_delay_(max_delay) {}
+  AdmissionQueue(const AdmissionQueue&) = delete;
+  AdmissionQueue& operator=(const AdmissionQueue&) = delete;
+
+  // Succeeds if Acquire would not wait.
+  std::optional<Ticket> TryAcquire(size_t cost = 1);
+  // Fails only with a refusal whose reason is kOverloaded.
+  Task<StatusOr<Ticket>> Acquire(AdmissionRequest request = {});
+  // Returns the refusal that Acquire would give at once, or OK.
+  Status CheckCapacity(const AdmissionRequest& request = {});
+
+  void SetCapacity(size_t capacity);
+  size_t GetCapacity() const { return capacity_; }
+  size_t GetUsedCapacity() const { return used_capacity_; }
+  size_t GetWaiterCount() const { return waiters_.size(); }
+  uint64_t GetRefusalCount() const { return refusal_count_; }
+
+ private:
+  struct Waiter {
+    size_t cost;
+    std::optional<Ticket> ticket;
+    Signal admitted;
+  };
+  struct Flow {
+    uint64_t last_tag = 0;
+    size_t waiter_count = 0;
+  };
+
+  bool HasRoom() const { return waiters_.empty() && used_capacity_ < capacity_; }
+  Duration GetHoldTime() const;
+  Duration GetMaxWait() const;
+  Ticket MakeTicket(size_t cost);
+  void ReleaseTicket(const Ticket& ticket);
+  void AdmitWaiters();
+  Status Refuse();
+
+  Clock& clock_;
+  const std::string_view resource_;
+  size_t capacity_;
+  const Duration max_delay_;
+  size_t used_capacity_ = 0;
+  bool has_bypass_ticket_ = false;
+  Duration mean_hold_time_{};
+  TimePoint progress_time_;  // Of the last admission or release.
+  uint64_t refusal_count_ = 0;
+  // Self-clocked fair queueing: a waiter's tag is its cost plus the tag of its predecessor in the
+  // flow, or of the last admitted waiter.
+  std::multimap<uint64_t, Waiter*> waiters_;
+  absl::flat_hash_map<uint64_t, Flow> flows_;  // Those with a waiter.
+  uint64_t admitted_tag_ = 0;
+  size_t waiting_cost_ = 0;
+};
+
+}  // namespace waybill
