@@ -260,6 +260,33 @@ paths:
               schema: {type: string, description: One Event on each line.}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/routing:
+    get:
+      operationId: getRouting
+      tags: [events]
+      summary: List the nodes that answer the lookups of each hash range without a forward
+      x-required-role: read
+      responses:
+        "200":
+          description: The ranges ascend, and cover all hashes.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [hash, ranges]
+                properties:
+                  hash: {type: string, enum: [xxh3_64]}
+                  ranges:
+                    type: array
+                    items:
+                      type: object
+                      required: [first, last, lookup_urls]
+                      properties:
+                        first: {$ref: "#/components/schemas/Hex64"}
+                        last: {$ref: "#/components/schemas/Hex64"}
+                        lookup_urls: {$ref: "#/components/schemas/Strings"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/cluster:
     get:
       operationId: getClusterStatus

@@ -47,6 +47,7 @@ EndpointResult ReadShipmentEvents(EndpointCall& call);
 EndpointResult ReadLatestEvents(EndpointCall& call);
 EndpointResult QueryEvents(EndpointCall& call);
 EndpointResult ExportEvents(EndpointCall& call);
+EndpointResult DescribeRouting(EndpointCall& call);
 EndpointResult DescribeCluster(EndpointCall& call);
 EndpointResult ReadNodeMetrics(EndpointCall& call);
 EndpointResult ReadClusterMetrics(EndpointCall& call);

@@ -59,6 +59,7 @@ constexpr auto kRoutes = std::to_array<Route>({
      kJsonMediaTypes},
     {"POST", "/v1/query", "", kRead, QueryEvents, kQueryParameters, kJsonMediaTypes},
     {"GET", "/v1/export", "", kRead, ExportEvents, kExportParameters, {}},
+    {"GET", "/v1/routing", "", kRead, DescribeRouting, {}, {}},
     {"GET", "/v1/cluster", "", kMetrics, DescribeCluster, kClusterParameters, {}},
     {"GET", "/v1/parts", "", kAdmin, DescribeParts, kPartsParameters, {}},
     {"POST", "/v1/parts/accept-loss", "", kAdmin, AcceptLoss, kLossParameters, kJsonMediaTypes},

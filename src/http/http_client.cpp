@@ -232,6 +232,7 @@ Task<StatusOr<HttpResponse>> HttpClient::SendRequest(HttpRequest request) {
     tls_reload_time_ = clock.GetTime() + kTlsReloadInterval;
     options_.reload_tls();
   }
+  next_endpoint_index_ = request.first_endpoint_index.value_or(next_endpoint_index_);
   CallProgress progress{.deadline = request.retry_deadline};
   std::optional<StatusOr<HttpResponse>> last_trusted_response;
   for (Endpoint* endpoint = &SelectEndpoint(nullptr, progress);;) {

@@ -34,7 +34,9 @@ struct HttpRequest {
   std::function<void(std::string_view, std::string_view)> on_header;
   // Called with the result of each attempt.
   std::function<void(const StatusOr<HttpResponse>&)> on_attempt;
-  bool accepts_progress = false;            // As in ServerRequest.
+  bool accepts_progress = false;  // As in ServerRequest.
+  // An index into the endpoints. The rotation continues from there.
+  std::optional<size_t> first_endpoint_index;
   std::optional<TimePoint> retry_deadline;  // Replaces HttpClientOptions::total_timeout.
 };
 

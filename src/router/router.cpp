@@ -75,6 +75,12 @@ void Router::SetStoredTopology(const proto::Topology& topology) {
   if (!topology.shards().empty()) stored_topology_ = std::make_shared<const Topology>(topology);
 }
 
+RecipientList Router::ListReachableReplicas(const proto::Shard& shard) const {
+  RecipientList replicas;
+  AppendReachableReplicas(*topology_, shard, proto::REPLICA_STATE_ACTIVE, 0, rpc_, replicas);
+  return replicas;
+}
+
 Task<WriteResult> Router::WriteRows(std::string rows, std::vector<uint64_t> order_versions,
                                     std::optional<uint64_t> request_digest) {
   return writer_.WriteRows(std::move(rows), std::move(order_versions), request_digest);

@@ -31,6 +31,9 @@ class Router {
   // Lets GetClusterStatus find the nodes before this one has registered.
   void SetStoredTopology(const proto::Topology& topology);
 
+  // The active ones, in assignment order. shard belongs to GetTopology().
+  RecipientList ListReachableReplicas(const proto::Shard& shard) const;
+
   // rows is a concatenation of well-formed rows, for any shards.
   Task<WriteResult> WriteRows(std::string rows, std::vector<uint64_t> order_versions = {},
                               std::optional<uint64_t> request_digest = {});

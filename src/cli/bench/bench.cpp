@@ -175,6 +175,10 @@ class BenchRun {
       co_return MakeError(StatusCode::kUnavailable, "GET /v1/cluster lists no node that is up");
     }
     result_.endpoint_count = options_.endpoints.size();
+    if (!options_.should_route_lookups) co_return OkStatus();
+    const StatusOr<std::string> routing = co_await client->FetchBody({.target = "/v1/routing"});
+    CO_RETURN_IF_ERROR(AddContext(routing.status(), "GET /v1/routing failed"));
+    CO_ASSIGN_OR_RETURN(routes_, LookupRoutes::Parse(*routing, options_.endpoints));
     co_return OkStatus();
   }
 
@@ -296,7 +300,8 @@ class BenchRun {
                   .start_time = start_time,
                   .requests_per_second = result_.offered_lookups_per_second,
                   .max_in_flight_count = kMaxInFlightRequestCount,
-                  .min_connection_count = options_.lookup_connection_count},
+                  .min_connection_count = options_.lookup_connection_count,
+                  .routes = routes_},
                  lookups_, threads);
     const Status status = co_await WaitForThreads(runtime.clock, start_time, std::move(threads),
                                                   [this, second = 0s](Duration elapsed) mutable {
@@ -366,6 +371,7 @@ class BenchRun {
   BenchOptions options_;
   BenchResult result_;
   HashRange hash_range_;
+  LookupRoutes routes_;
   uint64_t preload_batch_count_ = 0;
   uint32_t write_thread_count_ = 0;
   uint32_t lookup_thread_count_ = 0;

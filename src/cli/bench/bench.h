@@ -27,6 +27,8 @@ struct BenchOptions {
   std::function<void()> reload_tls;
   std::string api_key;
   bool should_discover_endpoints = true;
+  // Whether each lookup goes first to the node that GET /v1/routing names at the start.
+  bool should_route_lookups = false;
 
   Duration duration = 30s;
   // Absent: the standard load for the cluster's shard count. Lookups may be 0.

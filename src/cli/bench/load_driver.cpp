@@ -88,8 +88,9 @@ class LoadDriver {
 
   Task<Status> LookUpShipment() {
     const uint64_t shipment = ChooseShipment();
-    HttpRequest request{.target = fmt::format("/v1/shipments/{}/events",
-                                              workload_.generator.FormatShipmentId(shipment))};
+    const std::string shipment_id = workload_.generator.FormatShipmentId(shipment);
+    HttpRequest request{.target = fmt::format("/v1/shipments/{}/events", shipment_id),
+                        .first_endpoint_index = schedule_.routes.FindEndpointIndex(shipment_id)};
     TimePoint required_time = runtime_.clock.GetTime() - kMaxStaleness;
     if (runtime_.random() % 100 < options_.token_percent) {
       const Ledger::Token token = workload_.ledger.GetNewestToken();

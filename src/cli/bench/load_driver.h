@@ -2,6 +2,7 @@
 
 #include "cli/bench/checker.h"
 #include "cli/bench/latency.h"
+#include "cli/bench/lookup_routes.h"
 #include "http/http_client.h"
 
 namespace waybill {
@@ -27,6 +28,7 @@ struct Schedule {
   std::optional<TimePoint> end_time;
   // For all threads and endpoints together. See HttpClientOptions::min_connection_count.
   uint32_t min_connection_count = 0;
+  LookupRoutes routes;
 };
 
 // Sends the requests of schedule, records their outcomes and checks their answers. It uses

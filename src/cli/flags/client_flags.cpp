@@ -248,9 +248,13 @@ void AddBenchCommand(CommandSet& commands) {
       ->check(MakeRangeValidator(1, kMaxConcurrency));
   command.add_flag("--verify", bench.should_verify,
                    "Check afterwards that each acknowledged event is stored once");
-  command.add_flag_callback(
+  CLI::Option* const no_discover = command.add_flag_callback(
       "--no-discover", [&] { bench.should_discover_endpoints = false; },
       "Send the load only to the given endpoints");
+  command
+      .add_flag("--routed", bench.should_route_lookups,
+                "Send each lookup to a replica of its shard")
+      ->excludes(no_discover);
   command.add_flag_callback(
       "--quiet", [&] { bench.should_print_progress = false; }, "Print no progress");
 }
