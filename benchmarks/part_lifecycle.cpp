@@ -2,11 +2,12 @@
 //
 // Stores the events as the insert parts of one busy shard, and merges them tier by tier. Prints
 // each tier's size and CPU times, with the files in the page cache. The events must be valid and
-// distinct.
+// distinct, and in the order of their arrival.
 #include <ctime>
 #include <iostream>
 
 #include "event/event_parser.h"
+#include "part/row_order.h"
 #include "query/aggregate_execution.h"
 #include "synthetic_parts.h"
 
@@ -18,8 +19,9 @@ using Tier = std::vector<VisiblePart>;
 constexpr size_t kInsertPartRows = 100;
 // The rows of one merge of each tier, on a shard that receives 10,000 events a second.
 constexpr std::array<size_t, 3> kMergeRowCounts = {40'000, 320'000, SIZE_MAX};
-// Versions are indexes in the log that all shards share.
-constexpr uint64_t kVersionsPerInsert = 48;
+// Versions are indexes in the log that all shards share, which has up to 250 records a second.
+constexpr int64_t kMeanRecordIntervalUs = 5000;
+constexpr int64_t kMaxCommitDelayUs = 20'000;
 constexpr size_t kProbeCount = 30'000;
 
 template <typename Function>
@@ -51,19 +53,33 @@ class Lifecycle {
 
   // This and MergeTier replace tier_, and return the nanoseconds for each row.
   double EncodeInserts() {
-    std::vector<std::string> batches;
+    std::vector<std::pair<std::string, RowStamp>> batches;
+    std::mt19937_64 random(1);
+    int64_t log_time_us = rows_.front().GetTime();
+    RowStamp stamp{.commit_version = GetFirstIndex(1)};
     for (size_t begin = 0; begin < rows_.size(); begin += kInsertPartRows) {
       const auto batch =
           std::span(rows_).subspan(begin, std::min(kInsertPartRows, rows_.size() - begin));
       std::ranges::sort(batch);
-      std::string& bytes = batches.emplace_back();
+      const int64_t commit_time_us = std::ranges::max(batch, {}, &RowView::GetTime).GetTime() +
+                                     int64_t(random() % kMaxCommitDelayUs);
+      do {
+        ++stamp.commit_version;
+        log_time_us += int64_t(random() % (2 * kMeanRecordIntervalUs));
+      } while (log_time_us < commit_time_us);
+      stamp.order_version = format_version_ < 3 ? stamp.commit_version
+                                                : std::max(stamp.order_version + 1,
+                                                           ComputeClockOrder(commit_time_us));
+      std::string& bytes = batches.emplace_back("", stamp).first;
       for (const RowView row : batch) bytes += row.GetBytes();
     }
     return MeasureNanoseconds(rows_.size(), [&] {
-      for (const std::string& batch : batches) {
+      for (const auto& [bytes, batch_stamp] : batches) {
         const PartIdentity identity{
-            kClusterId, {1, 1}, {}, format_version_, kVersionsPerInsert * (tier_.size() + 1)};
-        tier_.push_back({Part::OpenFromMemory(EncodePart(identity, SplitRows(batch))).value()});
+            kClusterId, {1, 1}, {}, format_version_, batch_stamp.commit_version};
+        const std::vector<RowView> rows = SplitRows(bytes);
+        const std::vector<uint64_t> order_versions(rows.size(), batch_stamp.order_version);
+        tier_.push_back({Part::OpenFromMemory(EncodePart(identity, rows, order_versions)).value()});
       }
     });
   }
@@ -189,7 +205,7 @@ int main(int argument_count, char** arguments) {
   std::string rows;
   for (std::string line; std::getline(std::cin, line);)
     WAYBILL_CHECK(parser.ParseEvent(line, rows).ok());
-  for (const uint16_t format_version : {1, 2}) {
+  for (const uint16_t format_version : {1, 2, 3}) {
     if (argument_count > 1 && std::to_string(format_version) != arguments[1]) continue;
     waybill::Lifecycle(waybill::SplitRows(rows), format_version).MeasureTiers();
   }

@@ -26,7 +26,7 @@ inline constexpr std::array kVersionTable = {
     FormatNumbers{.part = 1, .segment = 1, .metadata = 1, .log_record = 1, .message = 1},
     FormatNumbers{.part = 2, .segment = 1, .metadata = 2, .log_record = 2, .message = 2},
     FormatNumbers{.part = 2, .segment = 1, .metadata = 3, .log_record = 3, .message = 3},
-    FormatNumbers{.part = 2, .segment = 1, .metadata = 4, .log_record = 4, .message = 4},
+    FormatNumbers{.part = 3, .segment = 1, .metadata = 4, .log_record = 4, .message = 4},
 };
 inline constexpr ClusterVersion kMaxClusterVersion = kMinClusterVersion + kVersionTable.size() - 1;
 

@@ -23,6 +23,7 @@ PartBuilder::PartBuilder(const PartIdentity& identity, const PartEncoding& encod
                          {.id = identity.id,
                           .hash_range = identity.hash_range,
                           .format_version = identity.format_version}};
+  footer_.order_versions = Range<int64_t>::MakeEmpty();
   if (identity.format_version == 1) return;
   format2_encoder_->StartPart(/*dictionary=*/nullptr);
   if (encoding.dictionary_sample_bytes > 0) {
@@ -46,7 +47,11 @@ void PartBuilder::AddRow(RowView row, RowStamp stamp) {
 
 void PartBuilder::FinishSample(bool is_whole_part) {
   const std::vector<RowView> rows = SplitRows(sample_->rows);
-  dictionary_ = std::make_unique<TrainedDictionary>(rows, is_whole_part);
+  std::string curves;
+  if (HasOrderRange(GetFormatVersion())) {
+    StampCurves::AppendTrained(rows, sample_->stamps, encoding_.curve_knot_count, curves);
+  }
+  dictionary_ = std::make_unique<TrainedDictionary>(rows, is_whole_part, curves);
   footer_.dictionary = AppendPage(dictionary_->page);
   format2_encoder_->StartPart(dictionary_.get());
   for (size_t index = 0; index < rows.size(); ++index)
@@ -59,6 +64,7 @@ void PartBuilder::EncodeRow(RowView row, RowStamp stamp) {
   GetEncoder().AddRow(row, stamp);
   block_.bounds.IncludeRow(row.GetHash(), row.GetTime());
   block_.commit_versions.Include(stamp.commit_version);
+  footer_.order_versions.Include(int64_t(stamp.order_version));
   block_.row_byte_count += row.GetBytes().size();
   day_histogram_.AddRow(row.GetTime());
   if (shipment_hashes_.empty() || shipment_hashes_.back() != row.GetHash()) {

@@ -20,6 +20,8 @@ constexpr double kMinDictionaryRows = 2000;
 constexpr double kSampleBytesPerRow = 16;
 constexpr double kMinSampleBytes = 512 * kKiB;
 constexpr double kMaxMergeSampleBytes = 16 * kMiB;  // Shared by the open outputs of a merge.
+// A knot takes 96 bytes in the two curves of both copies of the dictionary.
+constexpr double kRowsPerKnot = 8192;
 
 PartEncoding ChooseFormat1Encoding(const MergeOutputSize& size) {
   if (size.group_byte_count >= kMinZstdGroupBytes) return {Compression::kZstd, 64};
@@ -36,6 +38,7 @@ PartEncoding ChooseFormat2Encoding(const MergeOutputSize& size) {
     const double max_bytes = kMaxMergeSampleBytes * size.group_row_count / size.merge_row_count;
     encoding.dictionary_sample_bytes =
         size_t(std::max(kMinSampleBytes, std::min(kSampleBytesPerRow * size.row_count, max_bytes)));
+    encoding.curve_knot_count = size_t(std::clamp(size.row_count / kRowsPerKnot, 4.0, 256.0));
   }
   return encoding;
 }

@@ -18,6 +18,8 @@ struct PartEncoding {
   size_t dictionary_sample_bytes = 0;
   // A cold read loads the filters of a whole section, and a truncation loses a whole section.
   size_t target_section_rows = 32'768;
+  // Of each of the StampCurves in a dictionary of format 3.
+  size_t curve_knot_count = 4;
 };
 
 // Estimates for a merge output, and for the group of rows of which it is a hash slice.

@@ -60,6 +60,7 @@ Status ParseFooterBody(std::string_view body, uint16_t format_version, PartFoote
     footer.stamp_digest = reader.ReadValue<uint64_t>();
     footer.dictionary = reader.ReadValue<PageReference>();
   }
+  if (HasOrderRange(format_version)) footer.order_versions = reader.ReadValue<Range<int64_t>>();
   ByteReader day_reader(reader.ReadLengthPrefixed());
   const size_t day_byte_count = day_reader.GetRemaining().size();
   if (reader.HasFailed() || day_byte_count % sizeof(DayCount) != 0) {
@@ -108,6 +109,7 @@ std::string EncodeFooter(PartFooter& footer) {
     AppendValue(bytes, footer.stamp_digest);
     AppendValue(bytes, footer.dictionary);
   }
+  if (HasOrderRange(info.format_version)) AppendValue(bytes, footer.order_versions);
   AppendLengthPrefixed(bytes, GetArrayBytes(footer.days));
   bytes.append(EncodeEntries(footer.directories, info.format_version));
 

@@ -92,9 +92,10 @@ static_assert(sizeof(IndexEntry) == 104 && sizeof(SectionEntry) == 128);
 // The members of a footer that readers use as they are stored. Format 1 has only days.
 struct FooterFields {
   std::vector<DayCount> days;
-  uint64_t stamp_digest = 0;  // The sum of RowStamp::ComputeDigest over the rows.
-  PageReference dictionary;   // The first page. The size is zero if the part has none.
-  uint64_t offset = 0;        // Not stored: the total size of the pages before the footer.
+  uint64_t stamp_digest = 0;      // The sum of RowStamp::ComputeDigest over the rows.
+  Range<int64_t> order_versions;  // Tight from format 3, and otherwise the whole domain.
+  PageReference dictionary;       // The first page. The size is zero if the part has none.
+  uint64_t offset = 0;            // Not stored: the total size of the pages before the footer.
 
   // Every block depends on the dictionary, so a copy for PartSalvager precedes the footer.
   PageReference GetDictionaryCopy() const {
@@ -109,6 +110,9 @@ struct PartFooter : FooterFields {
 
 // Whether a directory's shipment filters follow its last section, instead of each its block list.
 constexpr bool HasContiguousFilters(uint16_t format_version) { return format_version > 1; }
+
+// Whether the footer has order_versions, and the dictionary may have StampCurves.
+constexpr bool HasOrderRange(uint16_t format_version) { return format_version > 2; }
 
 // The last bytes of a part have the same layout in every format version.
 inline constexpr size_t kPartTrailerSize = 22;

@@ -37,6 +37,7 @@ class RowChecker {
       row_digest_ += digest;
       stamp_digest_ += row.stamp.ComputeDigest(digest);
       commit_versions.Include(row.stamp.commit_version);
+      order_versions_.Include(int64_t(row.stamp.order_version));
     }
     last_row_ = rows.back().GetBytes();
 
@@ -57,6 +58,9 @@ class RowChecker {
     }
     if (stamp_digest_ != footer.stamp_digest)
       return MakeCorruptionError("stamp digest differs from the rows");
+    if (HasOrderRange(info.format_version) && order_versions_ != footer.order_versions) {
+      return MakeCorruptionError("order version range differs from the rows");
+    }
     if (day_histogram_.ListLargestDays() != footer.days) {
       return MakeCorruptionError("day histogram differs from the rows");
     }
@@ -83,6 +87,7 @@ class RowChecker {
   std::string last_row_;
   uint64_t row_digest_ = 0;
   uint64_t stamp_digest_ = 0;
+  Range<int64_t> order_versions_ = Range<int64_t>::MakeEmpty();
   DayHistogram day_histogram_;
 };
 

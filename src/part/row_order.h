@@ -29,10 +29,15 @@ inline constexpr uint64_t kFirstClockOrder = uint64_t{1} << 62;
 
 constexpr bool IsClockOrder(uint64_t version) { return !IsLowerOrder(version, kFirstClockOrder); }
 
+// The clock is rounded down to a tick of 16 ms, which is within its error, and saves a part 14 bits
+// for each row. The versions within a tick are consecutive.
+inline constexpr int kOrderTickBits = 14;
+
 // A rollback of the whole cluster reuses log indexes, but not times. A microsecond is shorter than
 // it takes to store a tie, so no workload puts the versions ahead of the clock for long.
 constexpr uint64_t ComputeClockOrder(int64_t wall_time_us) {
-  return kFirstClockOrder + std::clamp<int64_t>(wall_time_us, 0, kFirstClockOrder / 2);
+  const uint64_t time_us = std::clamp<int64_t>(wall_time_us, 0, kFirstClockOrder / 2);
+  return kFirstClockOrder + (time_us >> kOrderTickBits << kOrderTickBits);
 }
 
 }  // namespace waybill

@@ -57,7 +57,7 @@ bool FuzzRows(std::string_view input) {
     AppendEventJson(row, json);
   }
   WAYBILL_CHECK(encoded_rows == bytes);
-  for (const uint16_t format_version : {1, 2}) {
+  for (const uint16_t format_version : {1, 2, 3}) {
     CheckPartRoundTrip(SortDistinctRows(*rows), format_version,
                        {.compression = kCompressions[mode % 3],
                         .target_block_rows = size_t{1} + mode / 32,

@@ -9,6 +9,7 @@
 #include "part/part_builder.h"
 #include "part/part_merger.h"
 #include "part/part_salvager.h"
+#include "part/row_order.h"
 
 namespace waybill {
 namespace {
@@ -141,18 +142,21 @@ std::vector<std::string> MakePartSeeds() {
   const std::pair<size_t, PartEncoding> shapes[] = {
       {1, {}},
       {8, {.target_block_rows = 2, .dictionary_sample_bytes = kKiB}},
+      {60, {.dictionary_sample_bytes = 64 * kKiB}},  // Enough rows for curves.
       {12, {.compression = Compression::kLz4}},
       {12, {.compression = Compression::kZstd, .has_row_filter = false}},
       {3 * (kMaxSectionBlocks + 1), {.target_block_rows = 1}}};  // Two sections.
   std::vector<std::string> seeds;
   for (const auto& [row_count, encoding] : shapes) {
     const std::string rows = MakeSampleRows(row_count);
-    for (const uint16_t format_version : {1, 2}) {
+    for (const uint16_t format_version : {1, 2, 3}) {
       PartBuilder builder(
           {kFuzzClusterId, {1, 1}, HashRange{}, PartFormat::MakeForTesting(format_version)},
           encoding);
-      for (const RowView row : SortDistinctRows(SplitRows(rows)))
-        builder.AddRow(row, {row.ComputeDigest() % 100, 7});
+      for (const RowView row : SortDistinctRows(SplitRows(rows))) {
+        const uint64_t commit_version = uint64_t(row.GetTime()) + row.ComputeDigest() % 4;
+        builder.AddRow(row, {commit_version, commit_version << kOrderTickBits});
+      }
       builder.FinishPart();
       for (const char mode : {'\0', '\1'}) seeds.push_back(mode + builder.GetOutput());
     }

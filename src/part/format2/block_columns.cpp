@@ -44,7 +44,7 @@ IndexedValues<Value> Format2Columns::UnwrapValues(const StatusOr<IndexedValues<V
 std::span<const int64_t> Format2Columns::ReadTimes() {
   if (decoded_.times.empty()) {
     const Status status = LoadColumn(kTimeColumn);
-    const auto times = status.ok() ? reader_.ReadIntegers(kTimeColumn, GetAllRows()) : status;
+    const auto times = status.ok() ? reader_.ReadTimes(GetAllRows()) : status;
     UpdateStatus(times.status());
     decoded_.times = times.value_or(GetZeros<int64_t>(reader_.GetRowCount()));
   }

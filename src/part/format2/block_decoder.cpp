@@ -98,9 +98,8 @@ StatusOr<ShipmentRun> Format2Decoder::ReadRun(size_t run_index) {
   const IndexRange rows{begin, end};
   FieldColumns fields;
   RETURN_IF_ERROR(fields.ReadColumns(columns_, rows));
-  ASSIGN_OR_RETURN(const auto times, columns_.ReadIntegers(kTimeColumn, rows));
-  ASSIGN_OR_RETURN(const auto commit_versions, columns_.ReadIntegers(kCommitVersionColumn, rows));
-  ASSIGN_OR_RETURN(const auto order_differences, columns_.ReadOrderDifferences(rows));
+  ASSIGN_OR_RETURN(const auto times, columns_.ReadTimes(rows));
+  ASSIGN_OR_RETURN(const ColumnReader::Stamps stamps, columns_.ReadStamps(rows, times));
   const size_t string_byte_count = fields.SumStringSizes();
   if (string_byte_count > kMaxBlockBytes)
     return MakeCorruptionError("strings of a block expand to {} bytes", string_byte_count);
@@ -123,9 +122,9 @@ StatusOr<ShipmentRun> Format2Decoder::ReadRun(size_t run_index) {
     StoreValue(row + RowView::kTimeOffset, times[offset]);
     StoreValue(row + RowView::kHashOffset, hash);
     StoreValue(row, uint32_t(row_end - row));
-    const auto commit_version = uint64_t(commit_versions[offset]);
-    output.rows[offset] = {RowView(row),
-                           {commit_version, commit_version - order_differences[offset]}};
+    output.rows[offset] = {
+        RowView(row),
+        {uint64_t(stamps.commit_versions[offset]), uint64_t(stamps.order_versions[offset])}};
     row = row_end;
   }
   return OkStatus();

@@ -12,7 +12,7 @@ class Format2Decoder final : public BlockDecoder {
   size_t GetRunCount() const override { return shipments_->GetRunCount(); }
   StatusOr<ShipmentRun> ReadRun(size_t run_index) override;
   StatusOr<std::span<const int64_t>> ReadTimes(size_t begin, size_t end) override {
-    return columns_.ReadIntegers(kTimeColumn, {begin, end});
+    return columns_.ReadTimes({begin, end});
   }
   Status DecodeRows(size_t begin, size_t end, DecodedRows& output) override;
 

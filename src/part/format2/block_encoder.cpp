@@ -16,7 +16,7 @@ constexpr size_t kMaxPendingBytes = 8 * kKiB;
 }  // namespace
 
 void Format2Encoder::StartPart(const TrainedDictionary* dictionary) {
-  if (!times_.empty()) *this = {};
+  if (!stamps_.times.empty()) *this = {};
   dictionary_ = dictionary;
   for (size_t column = 0; column < kStringColumnCount; ++column) {
     strings_[column].SetSharedPatterns(dictionary == nullptr ? nullptr
@@ -26,9 +26,7 @@ void Format2Encoder::StartPart(const TrainedDictionary* dictionary) {
 
 void Format2Encoder::AddRow(RowView row, RowStamp stamp) {
   rows_.append(row.GetBytes());
-  times_.push_back(row.GetTime());
-  commit_versions_.push_back(int64_t(stamp.commit_version));
-  order_differences_.push_back(stamp.commit_version - stamp.order_version);
+  stamps_.AddRow(row.GetTime(), stamp);
   if (++pending_row_count_ == RunBatch::kMaxRowCount || rows_.size() >= kMaxPendingBytes)
     EncodePendingRows();
 }
@@ -147,17 +145,17 @@ EncodedBlock Format2Encoder::FinishBlock(Compression compression) {
   shipment_lengths_.assign(lengths.begin(), lengths.end());
 
   block_.clear();
-  AppendValue(block_, Format2BlockHeader{uint16_t(times_.size()), Format2BlockHeader::kMarker,
-                                         dictionary_ == nullptr ? 0 : dictionary_->id});
+  AppendValue(block_,
+              Format2BlockHeader{uint16_t(stamps_.times.size()), Format2BlockHeader::kMarker,
+                                 dictionary_ == nullptr ? 0 : dictionary_->id});
   AppendColumns(compression);
   block_.append(kPaddingSize, '\0');
-  times_.clear();
-  commit_versions_.clear();
-  order_differences_.clear();
+  stamps_.Clear();
   return {block_, MeasureBlockPrefixes(block_)};
 }
 
 void Format2Encoder::AppendColumns(Compression compression) {
+  const StampCurves curves = dictionary_ == nullptr ? StampCurves() : dictionary_->curves;
   for (const ColumnId column : kStoredColumns) {
     column_.clear();
     if (column < kStringColumnCount) {
@@ -166,11 +164,12 @@ void Format2Encoder::AppendColumns(Compression compression) {
                                     column_);
     } else if (column <= kWeightColumn) {
       numbers_[column - kLatitudeColumn].FinishColumn(column_);
-    } else if (column == kOrderVersionColumn) {
-      AppendPackedIntegers(order_differences_, column_);
+    } else if (column == kTimeColumn) {
+      AppendDeltaColumn(stamps_.times, shipment_lengths_, column_);
+    } else if (column == kCommitVersionColumn) {
+      stamps_.AppendCommitVersions(curves.commit_version, shipment_lengths_, column_);
     } else {
-      AppendDeltaColumn(column == kTimeColumn ? times_ : commit_versions_, shipment_lengths_,
-                        column_);
+      stamps_.AppendOrderVersions(curves.order_tick, column_);
     }
     AppendVarint(block_, column_.size());
     block_.append(column_);

@@ -42,9 +42,7 @@ class Format2Encoder final : public BlockEncoder {
   const TrainedDictionary* dictionary_ = nullptr;
   std::array<StringColumnEncoder, kStringColumnCount> strings_;
   std::array<NumberColumnEncoder, kNumberFieldNames.size()> numbers_;
-  std::vector<int64_t> times_;
-  std::vector<int64_t> commit_versions_;
-  std::vector<uint64_t> order_differences_;
+  StampColumns stamps_;
 
   // The last encoded row of the block, if any, and then the pending rows.
   std::string rows_;

@@ -93,21 +93,27 @@ StatusOr<IndexedValues<std::optional<double>>> ColumnReader::ReadNumbers(size_t 
   return *values;
 }
 
-StatusOr<std::span<const int64_t>> ColumnReader::ReadIntegers(ColumnId column, IndexRange rows) {
+StatusOr<std::span<const int64_t>> ColumnReader::ReadTimes(IndexRange rows) {
   ASSIGN_OR_RETURN(const RunReader* const shipments, LoadShipments());
-  DeltaColumnReader& reader = column == kTimeColumn ? times_ : commit_versions_;
-  const auto values = reader.ReadRows(column_bytes_[column], row_count_, *shipments, rows);
-  if (values.empty()) return MakeColumnError(column);
-  return values;
+  const auto times = times_.ReadRows(column_bytes_[kTimeColumn], row_count_, *shipments, rows);
+  if (times.empty()) return MakeColumnError(kTimeColumn);
+  return times;
 }
 
-StatusOr<std::span<const uint64_t>> ColumnReader::ReadOrderDifferences(IndexRange rows) {
-  ByteReader reader(column_bytes_[kOrderVersionColumn]);
-  PackedIntegers packed;
-  if (!packed.Parse(reader, row_count_)) return MakeColumnError(kOrderVersionColumn);
-  uint64_t* const differences = order_differences_.Reserve(rows.GetSize());
-  packed.DecodeRange(rows.begin, rows.end, differences);
-  return std::span<const uint64_t>(differences, rows.GetSize());
+StatusOr<ColumnReader::Stamps> ColumnReader::ReadStamps(IndexRange rows,
+                                                        std::span<const int64_t> times) {
+  ASSIGN_OR_RETURN(const RunReader* const shipments, LoadShipments());
+  const StampCurves curves = dictionary_ == nullptr ? StampCurves() : dictionary_->GetCurves();
+  Stamps stamps;
+  stamps.commit_versions =
+      stamps_.ReadCommitVersions(column_bytes_[kCommitVersionColumn], row_count_,
+                                 curves.commit_version, *shipments, rows, times);
+  if (stamps.commit_versions.empty()) return MakeColumnError(kCommitVersionColumn);
+  stamps.order_versions =
+      stamps_.ReadOrderVersions(column_bytes_[kOrderVersionColumn], row_count_, curves.order_tick,
+                                rows, stamps.commit_versions);
+  if (stamps.order_versions.empty()) return MakeColumnError(kOrderVersionColumn);
+  return stamps;
 }
 
 size_t ColumnReader::GetCapacity() const {

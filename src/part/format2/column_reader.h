@@ -15,6 +15,11 @@ namespace waybill {
 // result is valid until the same column is read again.
 class ColumnReader {
  public:
+  struct Stamps {
+    std::span<const int64_t> commit_versions;
+    std::span<const int64_t> order_versions;
+  };
+
   // bytes has at least the block's prefix prefix_index, whose columns become readable. dictionary
   // may be null if the block uses none. Both must outlive their use.
   Status OpenBlock(std::string_view bytes, size_t prefix_index, size_t row_count,
@@ -34,10 +39,9 @@ class ColumnReader {
   StatusOr<IndexedValues<Location>> ReadLocations(IndexRange rows);
   // A row's Location::coordinate_bytes overrides the coordinates in the result.
   StatusOr<IndexedValues<std::optional<double>>> ReadNumbers(size_t field_index, IndexRange rows);
-  // column is kTimeColumn or kCommitVersionColumn.
-  StatusOr<std::span<const int64_t>> ReadIntegers(ColumnId column, IndexRange rows);
-  // Each row's commit version minus its order version.
-  StatusOr<std::span<const uint64_t>> ReadOrderDifferences(IndexRange rows);
+  StatusOr<std::span<const int64_t>> ReadTimes(IndexRange rows);
+  // times are those of rows.
+  StatusOr<Stamps> ReadStamps(IndexRange rows, std::span<const int64_t> times);
 
   // Of the buffers that the row count does not bound.
   size_t GetCapacity() const;
@@ -55,9 +59,8 @@ class ColumnReader {
   std::array<StringColumnReader, kStringColumnCount> strings_;
   std::array<NumberColumnReader, kNumberFieldNames.size()> numbers_;
   DeltaColumnReader times_;
-  DeltaColumnReader commit_versions_;
+  StampReader stamps_;
   ScratchArray<Location> locations_;
-  ScratchArray<uint64_t> order_differences_;
 };
 
 }  // namespace waybill

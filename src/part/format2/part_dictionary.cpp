@@ -93,7 +93,8 @@ bool ParsePatterns(ByteReader& reader, PatternList& list) {
 
 }  // namespace
 
-TrainedDictionary::TrainedDictionary(std::span<const RowView> sample, bool is_whole_part) {
+TrainedDictionary::TrainedDictionary(std::span<const RowView> sample, bool is_whole_part,
+                                     std::string_view curve_bytes) {
   std::array<PatternCounter, kStringColumnCount> counters;
   PatternCounter locations_with_coordinates;
   ScratchBuffer buffer;
@@ -126,7 +127,10 @@ TrainedDictionary::TrainedDictionary(std::span<const RowView> sample, bool is_wh
     counters[column].SelectPatterns(is_whole_part, columns[column]);
     AppendPatterns(columns[column], page);
   }
-  page.append(kPaddingSize, '\0');
+  const size_t curve_offset = page.size();
+  page.append(curve_bytes).append(kPaddingSize, '\0');
+  ByteReader curve_reader(std::string_view(page).substr(curve_offset));
+  curves = StampCurves::Parse(curve_reader);  // The padding alone gives absent curves.
   const uint64_t checksum =
       ComputeChecksum(std::string_view(page).substr(PartDictionary::kHeaderSize));
   StoreValue(StoreValue(page.data(), uint32_t(page.size())), checksum);
@@ -142,7 +146,8 @@ StatusOr<std::shared_ptr<const PartDictionary>> PartDictionary::Parse(std::strin
   const auto checksum = reader.ReadValue<uint64_t>();
   is_valid &= checksum == ComputeChecksum(reader.GetRemaining());
   for (PatternList& list : dictionary->columns_) is_valid &= ParsePatterns(reader, list);
-  if (!is_valid || reader.GetRemaining().size() != kPaddingSize) {
+  if (reader.GetRemaining().size() > kPaddingSize) dictionary->curves_ = StampCurves::Parse(reader);
+  if (!is_valid || reader.HasFailed() || reader.GetRemaining().size() != kPaddingSize) {
     return MakeCorruptionError("dictionary of {} bytes is malformed", page.size());
   }
   dictionary->id_ = MakeDictionaryId(checksum);

@@ -10,19 +10,25 @@
 #include "common/status.h"
 #include "part/format2/columns.h"
 #include "part/format2/pattern_table.h"
+#include "part/format2/stamp_columns.h"
 #include "part/scratch.h"
 
 namespace waybill {
 
 // The encoder's form.
 struct TrainedDictionary {
-  // is_whole_part tells whether sample has all of the part's rows.
-  TrainedDictionary(std::span<const RowView> sample, bool is_whole_part);
+  // is_whole_part tells whether sample has all of the part's rows. curve_bytes is a result of
+  // StampCurves::AppendTrained, or empty.
+  TrainedDictionary(std::span<const RowView> sample, bool is_whole_part,
+                    std::string_view curve_bytes);
+  TrainedDictionary(const TrainedDictionary&) = delete;
+  TrainedDictionary& operator=(const TrainedDictionary&) = delete;
 
   std::array<PatternTable, kStringColumnCount> columns;  // The most frequent patterns are first.
   bool has_coordinates = false;                          // Whether the locations include them.
   std::string page;
-  uint32_t id = 0;  // As PartDictionary::GetId.
+  StampCurves curves;  // They borrow from page.
+  uint32_t id = 0;     // As PartDictionary::GetId.
 };
 
 // The reader's form. The page is used as it is, so a cache miss costs little more than the read.
@@ -38,11 +44,13 @@ class PartDictionary {
   // Not zero. Each block repeats it.
   uint32_t GetId() const { return id_; }
   const PatternList& GetPatterns(ColumnId column) const { return columns_[column]; }
+  const StampCurves& GetCurves() const { return curves_; }
 
  private:
   ScratchBuffer buffer_;
   uint32_t id_ = 0;
   std::array<PatternList, kStringColumnCount> columns_;
+  StampCurves curves_;
 };
 
 }  // namespace waybill

@@ -8,7 +8,7 @@ CURRENT_VERSION = 4
 # The cluster version of the only release that runs beside the current one.
 PREVIOUS_VERSION = CURRENT_VERSION - 1
 CURRENT_METADATA_FORMAT = 4
-CURRENT_PART_FORMAT = 2
+CURRENT_PART_FORMAT = 3
 PREVIOUS_PART_FORMAT = 2
 
 

@@ -144,7 +144,7 @@ TEST_P(PartMergerTest, EncodingDependsOnSize) {
   AddInput(MakeShipmentRows(10'000));
   EXPECT_EQ(plan_encoding(1).compression,
             GetFormatVersion() == 1 ? Compression::kNone : Compression::kLz4);
-  EXPECT_EQ(plan_encoding(1).dictionary_sample_bytes > 0, GetFormatVersion() == 2);
+  EXPECT_EQ(plan_encoding(1).dictionary_sample_bytes > 0, GetFormatVersion() > 1);
   EXPECT_EQ(plan_encoding(40).compression, Compression::kLz4);
   EXPECT_TRUE(plan_encoding(40).has_row_filter);
   EXPECT_EQ(plan_encoding(1000).compression, Compression::kZstd);

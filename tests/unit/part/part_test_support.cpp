@@ -202,7 +202,7 @@ RowList GenerateRows(Random& random, size_t max_row_count) {
 }
 
 PartLayout GenerateLayout(Random& random) {
-  const auto format_version = random.DrawChoice<uint16_t>({1, 2, 2});
+  const auto format_version = random.DrawChoice<uint16_t>({1, 2, 3});
   return {format_version,
           {random.DrawChoice({Compression::kNone, Compression::kLz4, Compression::kZstd}),
            random.DrawChoice<size_t>({1, 1, 4, 32, GetMaxBlockRows(format_version) / 2}),

@@ -24,14 +24,22 @@ struct PartLayout {
   PartEncoding encoding;
 };
 
-enum class FormatVariant : uint8_t { kFormat1, kFormat2, kFormat2WithDictionary };
+enum class FormatVariant : uint8_t {
+  kFormat1,
+  kFormat2,
+  kFormat2WithDictionary,
+  kFormat3WithDictionary
+};
 
 // The base of the tests that hold for every format.
 class FormatTest : public testing::TestWithParam<FormatVariant> {
  protected:
-  static uint16_t GetFormatVersion() { return GetParam() == FormatVariant::kFormat1 ? 1 : 2; }
+  static uint16_t GetFormatVersion() {
+    if (GetParam() == FormatVariant::kFormat3WithDictionary) return 3;
+    return GetParam() == FormatVariant::kFormat1 ? 1 : 2;
+  }
   static size_t GetDictionaryCount() {
-    return GetParam() == FormatVariant::kFormat2WithDictionary ? 1 : 0;
+    return GetParam() >= FormatVariant::kFormat2WithDictionary ? 1 : 0;
   }
   static PartLayout MakeLayout(PartEncoding encoding = {}) {
     encoding.dictionary_sample_bytes = GetDictionaryCount() * kKiB;
@@ -41,7 +49,8 @@ class FormatTest : public testing::TestWithParam<FormatVariant> {
 
 inline auto ListFormatVariants() {
   return testing::Values(FormatVariant::kFormat1, FormatVariant::kFormat2,
-                         FormatVariant::kFormat2WithDictionary);
+                         FormatVariant::kFormat2WithDictionary,
+                         FormatVariant::kFormat3WithDictionary);
 }
 
 // The reference model of a part: its distinct rows, in row order.
