@@ -38,6 +38,13 @@ void AddHttpMetrics(const HttpServer& server, MetricSet& metrics) {
     metrics.AddCounter("waybill_events_total", "Events that clients sent to this node, by outcome.",
                        count, {{"outcome", outcome}});
   }
+  const WriteLimit& write_limit = context.admission.GetWriteLimit();
+  metrics.AddGauge("waybill_write_limit_bytes",
+                   "How many bytes of batches the node has in flight before others wait.",
+                   write_limit.GetByteCount());
+  metrics.AddGauge("waybill_write_target_latency_seconds",
+                   "The latency above which that limit falls.",
+                   write_limit.GetTargetLatency() / 1.0s);
   for (const auto& [resource, budget] : {std::pair{"connections", &server.GetConnectionBudget()},
                                          {"request_bytes", &context.request_budget},
                                          {"pipelined_bytes", &context.input_budget},

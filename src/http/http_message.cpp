@@ -58,10 +58,6 @@ int GetHttpStatusCode(const Status& error) {
   }
 }
 
-std::string FormatRetryHeader(int64_t delay_ms) {
-  return fmt::format("Retry-After: {}\r\n", (delay_ms + 999) / 1000);
-}
-
 }  // namespace
 
 std::string_view GetReasonPhrase(int status_code) {
@@ -84,7 +80,7 @@ ServerResponse MakeErrorResponse(int status_code, std::string_view message,
   document.update(other_members);
   ServerResponse response = MakeJsonResponse(document);
   response.status_code = status_code;
-  if (is_retryable) response.extra_headers = FormatRetryHeader(delay_ms);
+  if (is_retryable) response.extra_headers = "Retry-After: 1\r\n";
   return response;
 }
 
@@ -94,16 +90,6 @@ ServerResponse MakeErrorResponse(int status_code, std::string_view message) {
 
 ServerResponse MakeErrorResponse(const Status& error) {
   return MakeErrorResponse(GetHttpStatusCode(error), GetMessage(error));
-}
-
-void ExtendRetryDelay(Duration extension, ServerResponse& response) {
-  if (extension < 1ms) return;
-  auto document = nlohmann::ordered_json::parse(response.body);
-  auto& member = document["error"]["retry_after_ms"];
-  const int64_t delay_ms = member.get<int64_t>() + extension / 1ms;
-  member = delay_ms;
-  response.body = MakeJsonResponse(document).body;
-  response.extra_headers = FormatRetryHeader(delay_ms);
 }
 
 }  // namespace waybill

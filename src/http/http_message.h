@@ -47,6 +47,7 @@ struct ServerRequest {
   std::string origin;
   std::string fetch_site;          // The Sec-Fetch-Site header.
   std::string fetch_destination;   // The Sec-Fetch-Dest header.
+  uint64_t producer_digest = 0;    // Of the headers that are the same in one producer's requests.
   bool expects_continue = false;   // The client waits for "100 Continue" to send the body.
   bool is_from_command = false;    // Its User-Agent is kCommandUserAgent.
   bool accepts_progress = false;   // It has the header kProgressHeaderName.
@@ -76,6 +77,8 @@ struct ServerResponse {
   std::unique_ptr<BodyStream> stream;  // If set, it replaces body.
   // If set, it accounts for body, which the budget for responses then never refuses.
   std::shared_ptr<Reservation> reservation;
+  // For a batch that some shards have failed: when the others had confirmed their events.
+  std::optional<TimePoint> confirmation_time;
 };
 
 // Sees each request once its header is complete, before any of its body is read or invited with
@@ -96,7 +99,5 @@ ServerResponse MakeErrorResponse(const Status& error);
 constexpr bool IsRetryableStatusCode(int status_code) {
   return status_code == 429 || status_code == 503;
 }
-// response must be a retryable result of MakeErrorResponse.
-void ExtendRetryDelay(Duration extension, ServerResponse& response);
 
 }  // namespace waybill

@@ -3,6 +3,7 @@
 #include <boost/beast/core/string.hpp>
 #include <boost/beast/http/error.hpp>
 
+#include "common/hash.h"
 #include "common/large_buffer.h"
 #include "event/json_text.h"
 
@@ -32,6 +33,7 @@ HttpRequestParser::HttpRequestParser(const HttpServerOptions& options, const Bud
         &request.body}) {
     text->capacity() > kMaxRetainedCapacity ? FreeBuffer(*text) : text->clear();
   }
+  request.producer_digest = 0;
   request.expects_continue = false;
   request.is_from_command = false;
   request.accepts_progress = false;
@@ -42,7 +44,7 @@ HttpRequestParser::HttpRequestParser(const HttpServerOptions& options, const Bud
 size_t HttpRequestParser::ParseBytes(std::string_view bytes) {
   // RFC 9112 asks servers to ignore empty lines before a request.
   size_t offset = got_some() ? 0 : std::min(bytes.find_first_not_of("\r\n"), bytes.size());
-  while (offset < bytes.size() && !IsFinished()) {
+  while (offset < bytes.size() && !IsFinished() && !is_paused_) {
     const bool is_in_header = !is_header_done();
     ErrorCode error;
     const size_t size = put(boost::asio::buffer(bytes.substr(offset)), error);
@@ -63,7 +65,8 @@ size_t HttpRequestParser::ParseBytes(std::string_view bytes) {
 }
 
 bool HttpRequestParser::TakeContinueExpectation() {
-  return is_header_done() && !IsFinished() && std::exchange(request_.expects_continue, false);
+  return is_header_done() && !IsFinished() && !is_paused_ &&
+         std::exchange(request_.expects_continue, false);
 }
 
 void HttpRequestParser::on_request_impl(http::verb, StringView method, StringView target,
@@ -76,6 +79,11 @@ void HttpRequestParser::on_request_impl(http::verb, StringView method, StringVie
 void HttpRequestParser::on_field_impl(http::field field, StringView name, StringView value,
                                       ErrorCode&) {
   if (is_header_done()) return;  // A trailer.
+  if (field == http::field::authorization || field == http::field::user_agent ||
+      field == http::field::content_type || field == http::field::content_encoding ||
+      iequals(name, "X-Forwarded-For")) {
+    request_.producer_digest += ComputeChecksum({value.data(), value.size()});
+  }
   if (field == http::field::content_type) {
     AppendHeaderValue(value, request_.content_type);
   } else if (field == http::field::content_encoding) {
@@ -119,7 +127,26 @@ void HttpRequestParser::on_header_impl(ErrorCode&) {
   request_.lacks_body_length = !content_length() && !chunked();
   const uint64_t size = content_length().value_or(0);
   if (check_header_ != nullptr) refusal_ = (*check_header_)(request_, size > 0 || chunked());
-  if (!refusal_ && size > 0 && AdmitBodyBytes(size)) request_.body.reserve(size);
+  if (refusal_ || (size == 0 && !chunked())) return;
+  is_paused_ = true;
+  // A body that is too large is refused at once.
+  if (!should_pause_ || size > options_.max_body_size) StartBody();
+}
+
+void HttpRequestParser::StartBody() {
+  is_paused_ = false;
+  const uint64_t size = content_length().value_or(0);
+  if (size > 0 && AdmitBodyBytes(size)) request_.body.reserve(size);
+}
+
+void HttpRequestParser::SkipBody() {
+  is_paused_ = false;
+  is_skipping_body_ = true;
+}
+
+std::optional<size_t> HttpRequestParser::GetContentLength() const {
+  if (chunked()) return std::nullopt;
+  return content_length().value_or(0);
 }
 
 void HttpRequestParser::on_chunk_header_impl(uint64_t size, StringView, ErrorCode&) {
@@ -128,7 +155,7 @@ void HttpRequestParser::on_chunk_header_impl(uint64_t size, StringView, ErrorCod
 }
 
 size_t HttpRequestParser::on_body_impl(StringView bytes, ErrorCode&) {
-  request_.body.append(bytes.data(), bytes.size());
+  if (!is_skipping_body_) request_.body.append(bytes.data(), bytes.size());
   return bytes.size();
 }
 

@@ -19,6 +19,16 @@ class HttpRequestParser final : private boost::beast::http::basic_parser<true> {
   // Returns how many bytes it consumed. The next call must start with the others.
   size_t ParseBytes(std::string_view bytes);
 
+  // Makes ParseBytes stop between the header and a body, until StartBody or SkipBody.
+  void PauseBeforeBody() { should_pause_ = true; }
+  bool IsPaused() const { return is_paused_; }
+  // Reserves the body's memory, or refuses the request.
+  void StartBody();
+  // For a body of a known size: parses it without storing it.
+  void SkipBody();
+  // After the header. Absent for a chunked body.
+  std::optional<size_t> GetContentLength() const;
+
   // Whether the request is complete or refused.
   bool IsFinished() const { return is_done() || refusal_.has_value(); }
   // Set if the request is refused. The stream then has no known request boundary.
@@ -61,6 +71,9 @@ class HttpRequestParser final : private boost::beast::http::basic_parser<true> {
   std::string transfer_encoding_;
   size_t header_size_ = 0;
   size_t body_size_ = 0;
+  bool should_pause_ = false;
+  bool is_paused_ = false;
+  bool is_skipping_body_ = false;
   bool is_http_11_ = true;
   bool has_close_option_ = false;
 };

@@ -7,8 +7,8 @@
 
 #include "http/http_message.h"
 #include "http/http_options.h"
+#include "http/request_admission.h"
 #include "http/request_metrics.h"
-#include "http/retry_pacer.h"
 #include "runtime/runtime.h"
 #include "runtime/task_group.h"
 
@@ -30,7 +30,7 @@ struct HttpServerContext {
   Budget input_budget{options.input_budget_bytes};
   Budget response_budget{options.response_budget_bytes, options.small_response_size,
                          options.small_response_allowance_bytes};
-  RetryPacer retry_pacer;
+  RequestAdmission admission{clock};
   RequestMetrics metrics;
   std::optional<TimePoint> drain_start_time;
   TimePoint overload_time = TimePoint::min();  // Of a recent 429 for a request with a body.

@@ -29,6 +29,8 @@ constexpr Duration kLingerIdleTimeout = 2s;
 constexpr Duration kMaxLingerDuration = 30s;
 // The least time between two searches for stalled uploads, each of which wakes every connection.
 constexpr Duration kOverloadInterval = 500ms;
+// Of the reads before a request is admitted, so that a waiting body stays in the socket.
+constexpr size_t kHeaderReadSize = 4 * kKiB;
 // Every response starts with it.
 constexpr std::string_view kStatusLinePrefix = "HTTP/1.1 ";
 
@@ -49,7 +51,7 @@ Task<> HttpSession::ServeRequests() {
   const HttpServerOptions& options = context_.options;
   tasks_.Spawn(RunRequestLoop());
   tasks_.Spawn(WatchDeadlines());
-  while (state_ == State::kReading || state_ == State::kResponding) {
+  while (state_ != State::kDiscarding && state_ != State::kClosed) {
     const TimePoint now = clock_.GetTime();
     const TimePoint deadline = state_ == State::kReading ? GetReadDeadline() : TimePoint::max();
     if (now < deadline) {
@@ -77,8 +79,14 @@ Task<> HttpSession::RefuseConnection(ServerResponse refusal) {
   state_ = State::kDiscarding;
   ReleaseRequestBody();
   ReleaseInput();
-  connection_->SetReadingEnabled(true);
-  PaceRetry(refusal);
+  permit_.reset();
+  connection_->SkipBytes(SIZE_MAX);
+  connection_->SetMaxReadSize(SIZE_MAX);
+  SetReadingEnabled(true);
+  if (refusal.status_code == 429) {
+    EndStalledUploads();
+    co_await context_.admission.DelayRefusal();
+  }
   QueueResponse(refusal, false);
   last_activity_time_ = clock_.GetTime();
   const TimePoint final_deadline = last_activity_time_ + kMaxLingerDuration;
@@ -103,10 +111,15 @@ void HttpSession::HandleData(std::string_view bytes) {
       !input_reservation_.TryGrow(context_.input_budget, input_.capacity())) {
     ReleaseInput();
     has_dropped_input_ = true;
-    if (state_ == State::kReading) RefuseDroppedRequest();
+    if (state_ != State::kResponding) RefuseDroppedRequest();
   } else if (state_ == State::kResponding && input_.size() > kMaxBufferedInputSize) {
-    is_reading_enabled_ = false;
-    connection_->SetReadingEnabled(false);
+    SetReadingEnabled(false);
+  }
+}
+
+void HttpSession::SetReadingEnabled(bool is_enabled) {
+  if (std::exchange(is_reading_enabled_, is_enabled) != is_enabled) {
+    connection_->SetReadingEnabled(is_enabled);
   }
 }
 
@@ -141,25 +154,33 @@ void HttpSession::HandleDrain() { progress_.NotifyAll(); }
 void HttpSession::SetState(State state) {
   if (state_ == State::kClosed) return;
   state_ = state;
-  if (state == State::kResponding) progress_.NotifyAll();
+  if (state == State::kAdmitting || state == State::kResponding) progress_.NotifyAll();
   if (state == State::kDiscarding || state == State::kClosed) stopped_.NotifyAll();
 }
 
 void HttpSession::StartRequest() {
   parser_.emplace(context_.options, context_.request_budget, request_,
                   context_.check_header ? &context_.check_header : nullptr);
+  parser_->PauseBeforeBody();
+  connection_->SetMaxReadSize(kHeaderReadSize);
   state_ = State::kReading;
   received_size_ = 0;
   last_activity_time_ = clock_.GetTime();
   if (has_dropped_input_) return RefuseDroppedRequest();
   if (!input_.empty()) ParseBufferedInput();
-  if (state_ == State::kReading && !std::exchange(is_reading_enabled_, true)) {
-    connection_->SetReadingEnabled(true);
-  }
+  if (state_ == State::kReading) SetReadingEnabled(true);
 }
 
 size_t HttpSession::ParseInput(std::string_view bytes) {
-  const size_t size = parser_->ParseBytes(bytes);
+  if (received_size_ == 0) usage_.RecordRequestStart(last_activity_time_);
+  size_t size = parser_->ParseBytes(bytes);
+  if (parser_->IsPaused() && ClassifyTarget(request_.target) == Endpoint::kIngest) {
+    SetState(State::kAdmitting);
+  } else if (parser_->IsPaused()) {
+    parser_->StartBody();
+    connection_->SetMaxReadSize(SIZE_MAX);
+    size += parser_->ParseBytes(bytes.substr(size));
+  }
   const auto add_credit = [&](TimePoint& time, size_t bytes_per_second) {
     const Duration credit = Duration(1s) * int64_t(size) / int64_t(bytes_per_second);
     time = received_size_ == 0 ? last_activity_time_ : std::min(last_activity_time_, time + credit);
@@ -190,21 +211,12 @@ void HttpSession::ReleaseRequestBody() {
   request_.body_reservation = {};
 }
 
-void HttpSession::PaceRetry(ServerResponse& response) {
-  const size_t size = parser_ ? parser_->GetBodySize() : 0;
-  if (size == 0) return;
-  RetryPacer& pacer = context_.retry_pacer;
-  if (response.status_code == 200) pacer.RecordAcceptance(size, clock_.GetTime());
-  if (!IsRetryableStatusCode(response.status_code)) return;
-  ExtendRetryDelay(response.status_code == 429 ? pacer.ScheduleOverloadRetry(size, clock_.GetTime())
-                                               : pacer.ScheduleRetry(size, clock_.GetTime()),
-                   response);
-  // Stalled uploads release their memory before the retry.
-  if (response.status_code == 429 &&
-      clock_.GetTime() >= context_.overload_time + kOverloadInterval) {
-    context_.overload_time = clock_.GetTime();
-    context_.deadlines_changed.NotifyAll();
-  }
+// After a 429 for lack of memory, so that they release theirs before the retry.
+void HttpSession::EndStalledUploads() {
+  if (!parser_ || parser_->GetBodySize() == 0) return;
+  if (clock_.GetTime() < context_.overload_time + kOverloadInterval) return;
+  context_.overload_time = clock_.GetTime();
+  context_.deadlines_changed.NotifyAll();
 }
 
 TimePoint HttpSession::GetReadDeadline() const {
@@ -225,15 +237,17 @@ Task<> HttpSession::RunRequestLoop() {
     StartRequest();
     // After a refusal or a timeout, ServeRequests cancels this wait.
     while (state_ != State::kResponding && !(state_ == State::kReading && has_input_ended_)) {
-      co_await progress_.Wait();
+      if (state_ == State::kAdmitting) {
+        co_await AdmitBatch();
+      } else {
+        co_await progress_.Wait();
+      }
     }
     if (state_ == State::kReading) break;
     is_handler_running_ = true;
     ProbeClient();
-    ServerResponse response = co_await context_.handler(request_);
+    ServerResponse response = co_await AnswerRequest();
     is_handler_running_ = false;
-    ReleaseRequestBody();
-    PaceRetry(response);
     const bool should_close =
         context_.drain_start_time || (response.status_code == 503 && context_.should_be_avoided());
     // The server still answers the pipelined requests that it has received.
@@ -243,6 +257,60 @@ Task<> HttpSession::RunRequestLoop() {
   }
   co_await WaitForSendQueue(0);
   SetState(State::kClosed);
+}
+
+RequestAdmission::ConnectionState HttpSession::GetConnectionState() {
+  if (!peer_host_) peer_host_ = connection_->GetPeerHost();
+  return {*peer_host_, usage_.IsSparse()};
+}
+
+Task<> HttpSession::AdmitBatch() {
+  SetReadingEnabled(false);
+  const std::optional<size_t> size = parser_->GetContentLength();
+  admission_error_ =
+      co_await context_.admission.AdmitWrite(request_, size, GetConnectionState(), permit_);
+  if (state_ != State::kAdmitting) co_return;
+  if (admission_error_.ok()) {
+    parser_->StartBody();
+  } else if (size && *size <= RequestAdmission::kMaxBatchCost && !request_.expects_continue) {
+    // It costs less than the client's next connection.
+    parser_->SkipBody();
+    connection_->SkipBytes(*size - std::min(*size, input_.size()));
+  } else {
+    parser_->GetRefusal() = MakeErrorResponse(admission_error_);
+  }
+  state_ = State::kReading;
+  // The wait was not the client's.
+  progress_time_ = overload_progress_time_ = last_activity_time_ = clock_.GetTime();
+  connection_->SetMaxReadSize(SIZE_MAX);
+  SetReadingEnabled(true);
+  ParseBufferedInput();
+}
+
+Task<ServerResponse> HttpSession::AnswerRequest() {
+  RequestAdmission& admission = context_.admission;
+  Status status = std::exchange(admission_error_, OkStatus());
+  if (const Endpoint endpoint = ClassifyTarget(request_.target);
+      (endpoint == Endpoint::kTimeline || endpoint == Endpoint::kLatest) &&
+      !admission.TryAdmitLookup()) {
+    status = co_await admission.AdmitLookup(request_, GetConnectionState());
+  }
+  if (permit_) permit_->RecordBodyEnd();
+  ServerResponse response;
+  if (status.ok()) {
+    response = co_await context_.handler(request_);
+  } else {
+    response = MakeErrorResponse(status);
+  }
+  if (permit_) permit_->RecordResponse(response);
+  permit_.reset();
+  ReleaseRequestBody();
+  usage_.RecordResponse(response.status_code == 429, clock_.GetTime());
+  if (response.status_code == 429) {
+    EndStalledUploads();
+    co_await admission.DelayRefusal();
+  }
+  co_return response;
 }
 
 Task<> HttpSession::WatchDeadlines() {

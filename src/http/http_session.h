@@ -20,7 +20,7 @@ class HttpSession final : private ConnectionHandler {
   Task<> RefuseConnection(ServerResponse refusal);
 
  private:
-  enum class State : uint8_t { kReading, kResponding, kDiscarding, kClosed };
+  enum class State : uint8_t { kReading, kAdmitting, kResponding, kDiscarding, kClosed };
 
   void HandleData(std::string_view bytes) override;
   void HandleClose(const Status& cause) override;
@@ -35,11 +35,16 @@ class HttpSession final : private ConnectionHandler {
   void ReleaseInput();
   void ReleaseRequestBody();
   void ProbeClient();
-  void PaceRetry(ServerResponse& response);
+  void EndStalledUploads();
+  void SetReadingEnabled(bool is_enabled);
+  RequestAdmission::ConnectionState GetConnectionState();
   TimePoint GetReadDeadline() const;
   void SetState(State state);
 
   Task<> RunRequestLoop();
+  // Continues with the body of a batch once that is admitted, or skips or refuses the body.
+  Task<> AdmitBatch();
+  Task<ServerResponse> AnswerRequest();
   Task<> WatchDeadlines();
   // Each returns whether the client kept reading and the response is complete.
   Task<bool> SendResponse(ServerResponse response);
@@ -54,6 +59,10 @@ class HttpSession final : private ConnectionHandler {
   State state_ = State::kReading;
   ServerRequest request_;
   std::optional<HttpRequestParser> parser_;
+  std::optional<RequestAdmission::WritePermit> permit_;
+  Status admission_error_;  // Of a batch whose body is skipped.
+  std::optional<std::string> peer_host_;
+  RequestAdmission::ConnectionUsage usage_;
   std::string input_;  // Received and not yet consumed by the parser.
   Reservation input_reservation_;
   bool has_dropped_input_ = false;  // It exceeded the budget, so the next request is refused.

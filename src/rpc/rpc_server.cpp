@@ -22,6 +22,8 @@ constexpr size_t kDisconnectQueueLimit = kResponseQueueLimit + kMaxFramePayloadS
 constexpr Duration kProgressReportInterval = 25ms;
 // A first read of this size may be a full TCP window, after which the next takes a round trip.
 constexpr size_t kMinWindowByteCount = 12 * kKiB;
+// The gateway then still has time for another replica.
+constexpr Duration kMaxLookupDelay = 500ms;
 constexpr Duration kDrainPollInterval = 1ms;
 
 FrameHeader MakeReplyHeader(const FrameHeader& request, FrameKind kind) {
@@ -59,6 +61,7 @@ class RpcServer::Session final : public std::enable_shared_from_this<Session>,
     SendFrame(*connection_, header, GetMessage(error).substr(0, kMaxErrorMessageSize));
   }
 
+  uint64_t GetId() const { return id_; }
   bool HasAdminRights() const { return connection_->HasAdminRights(); }
   size_t GetQueuedByteCount() const { return connection_->GetQueuedByteCount(); }
   bool HasUnsentBytes() const { return GetQueuedByteCount() > 0; }
@@ -121,7 +124,8 @@ size_t RpcServer::Caller::GetQueuedByteCount() const {
   return session == nullptr ? 0 : session->GetQueuedByteCount();
 }
 
-RpcServer::RpcServer(Runtime& runtime) : runtime_(runtime) {}
+RpcServer::RpcServer(Runtime& runtime)
+    : runtime_(runtime), lookups_(runtime.clock, kMaxLookupDelay) {}
 
 RpcServer::~RpcServer() = default;
 
@@ -152,6 +156,13 @@ RpcServer::Caller RpcServer::MakeCaller(const IncomingCall& call,
   const std::optional<Duration> timeout = GetRequestTimeout(call.header);
   return {call.session, GetRequestClass(call.header).value_or(default_class),
           timeout ? runtime_.clock.GetTime() + *timeout : TimePoint::max()};
+}
+
+Task<Status> RpcServer::AdmitLookup(const IncomingCall& call, const Caller& caller) {
+  CO_RETURN_IF_ERROR(co_await lookups_.WaitForStart(
+      {.flow_id = call.session.lock()->GetId(), .deadline = caller.GetDeadline()}));
+  if (!caller.IsExpired(runtime_.clock.GetTime())) co_return OkStatus();
+  co_return MakeRefusal(ErrorReason::kOverloaded, "the caller has stopped waiting");
 }
 
 bool RpcServer::HasAdminRights(const IncomingCall& call) {
@@ -190,7 +201,8 @@ Status RpcServer::StartCall(const IncomingCall& call, std::string_view payload) 
     return MakeError(StatusCode::kUnimplemented, "the recipient does not serve method {}",
                      header.method_id);
   }
-  if (running_call_count_ >= kMaxRunningCallCount ||
+  // Waiting lookups have their own bound, and must not cause the refusal of a commit.
+  if (running_call_count_ - lookups_.GetQueue().GetWaiterCount() >= kMaxRunningCallCount ||
       running_request_byte_count_ >= kMaxRunningRequestByteCount) {
     return MakeSaturatedError(fmt::format("{} requests of {} bytes in all are running",
                                           running_call_count_, running_request_byte_count_));

@@ -13,13 +13,15 @@
 #include "rpc/frame.h"
 #include "rpc/loss_sampler.h"
 #include "rpc/methods.h"
+#include "runtime/loop_admission.h"
 #include "runtime/runtime.h"
 
 namespace waybill {
 
 // Serves remote procedures, each request in its own task. A handler runs to completion even if the
 // caller disconnects. Destroying the server cancels the handlers, so destroy it before their state.
-// A request beyond the bounds on running handlers fails with kResourceExhausted.
+// A request beyond the bounds on running handlers fails with kResourceExhausted. An interactive one
+// waits for its turn on the event loop, and never starts once it has expired.
 class RpcServer {
   class Session;
 
@@ -60,6 +62,7 @@ class RpcServer {
   // Returns once the running handlers have finished and their responses are sent.
   Task<> Drain();
 
+  const AdmissionQueue& GetLookupQueue() const { return lookups_.GetQueue(); }
   const LossCounts& GetLossCounts() const { return losses_; }
 
   // handler is callable as Task<StatusOr<Response>>(Request), or with a Caller after the Request.
@@ -88,22 +91,28 @@ class RpcServer {
     if (const Status status = ParseMessage(payload, request); !status.ok()) {
       co_return FinishCall(call, status);
     }
+    Caller caller = MakeCaller(call, default_class);
+    if (caller.GetClass() == RequestClass::kInteractive && !lookups_.TryStart()) {
+      if (const Status status = co_await AdmitLookup(call, caller); !status.ok()) {
+        co_return FinishCall(call, status);
+      }
+    }
     const StatusOr<Response> response =
-        co_await StartHandler(handler, std::move(request), default_class, call);
+        co_await StartHandler(handler, std::move(request), std::move(caller));
     response.ok() ? FinishCall(call, &*response) : FinishCall(call, response.status());
   }
 
   template <typename Handler, typename Request>
-  auto StartHandler(Handler& handler, Request&& request, RequestClass default_class,
-                    const IncomingCall& call) {
+  static auto StartHandler(Handler& handler, Request&& request, Caller&& caller) {
     if constexpr (std::is_invocable_v<Handler&, Request, Caller>) {
-      return handler(std::forward<Request>(request), MakeCaller(call, default_class));
+      return handler(std::forward<Request>(request), std::move(caller));
     } else {
       return handler(std::forward<Request>(request));
     }
   }
 
   Caller MakeCaller(const IncomingCall& call, RequestClass default_class) const;
+  Task<Status> AdmitLookup(const IncomingCall& call, const Caller& caller);
   static bool HasAdminRights(const IncomingCall& call);
   void RefuseAdminCall(const IncomingCall& call);
   Status CheckIdentity(const FrameHeader& header) const;
@@ -120,6 +129,7 @@ class RpcServer {
   uint64_t last_session_id_ = 0;
   size_t running_call_count_ = 0;
   size_t running_request_byte_count_ = 0;
+  LoopAdmission lookups_;
   LossCounts losses_;
   bool is_draining_ = false;
   std::unique_ptr<Listener> listener_;

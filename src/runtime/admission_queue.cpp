@@ -5,6 +5,11 @@
 #include <algorithm>
 
 namespace waybill {
+namespace {
+
+constexpr size_t kMaxBypassCount = 2;
+
+}  // namespace
 
 std::optional<AdmissionQueue::Ticket> AdmissionQueue::TryAcquire(size_t cost) {
   if (!HasRoom()) return std::nullopt;
@@ -29,9 +34,9 @@ Task<StatusOr<AdmissionQueue::Ticket>> AdmissionQueue::Acquire(AdmissionRequest 
   CO_RETURN_IF_ERROR(CheckCapacity(request));
   if (HasRoom()) co_return MakeTicket(request.cost);
   // A light flow does not wait for a release, unless the resource is too slow for one more request.
-  if (!waiters_.empty() && !flows_.contains(request.flow_id) && !has_bypass_ticket_ &&
+  if (!waiters_.empty() && !flows_.contains(request.flow_id) && bypass_count_ < kMaxBypassCount &&
       2 * GetHoldTime() <= max_delay_) {
-    has_bypass_ticket_ = true;
+    ++bypass_count_;
     co_return MakeTicket(0);
   }
 
@@ -82,7 +87,7 @@ AdmissionQueue::Ticket AdmissionQueue::MakeTicket(size_t cost) {
 void AdmissionQueue::ReleaseTicket(const Ticket& ticket) {
   WAYBILL_CHECK(used_capacity_ >= ticket.cost_);
   used_capacity_ -= ticket.cost_;
-  if (ticket.cost_ == 0) has_bypass_ticket_ = false;
+  if (ticket.cost_ == 0) --bypass_count_;
   progress_time_ = clock_.GetTime();
   mean_hold_time_ += (progress_time_ - ticket.start_time_ - mean_hold_time_) / 8;
   AdmitWaiters();

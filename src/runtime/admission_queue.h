@@ -40,7 +40,7 @@ class AdmissionQueue {
     friend AdmissionQueue;
 
     AdmissionQueue* queue_ = nullptr;
-    size_t cost_ = 0;  // 0 for the ticket that bypasses the capacity.
+    size_t cost_ = 0;  // 0 for a ticket that bypasses the capacity.
     TimePoint start_time_;
   };
 
@@ -89,7 +89,7 @@ class AdmissionQueue {
   size_t capacity_;
   const Duration max_delay_;
   size_t used_capacity_ = 0;
-  bool has_bypass_ticket_ = false;
+  size_t bypass_count_ = 0;
   Duration mean_hold_time_{};
   TimePoint progress_time_;  // Of the last admission or release.
   uint64_t refusal_count_ = 0;

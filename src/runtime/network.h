@@ -52,8 +52,8 @@ class Connection {
   virtual void SetResetOnClose(bool /*is_enabled*/) {}
   // While disabled, neither HandleData nor an end of stream is delivered.
   virtual void SetReadingEnabled(bool is_enabled) = 0;
-  // From now on, HandleData may get no bytes when some have arrived, which saves their copy.
-  virtual void DiscardInput() {}
+  // The next count bytes may reach HandleData with other values, which saves their copy.
+  virtual void SkipBytes(size_t /*count*/) {}
   // Bounds later reads from the socket, so that what a handler does not want yet stays there.
   virtual void SetMaxReadSize(size_t /*size*/) {}
   // The peer's IP address, or empty if it is unknown. It may make a system call.

@@ -187,12 +187,13 @@ bool TcpStream::ReadAvailableBytes() {
   is_destroyed_ = &is_destroyed;
   for (int read_count = 0; read_count < kMaxReadsPerEvent && !is_destroyed && ShouldRead();
        ++read_count) {
-    const std::span<char> buffer =
-        context_.receive_buffer.first(std::min(context_.receive_buffer.size(), max_read_size_));
+    const std::span<char> buffer = context_.receive_buffer.first(std::min(
+        context_.receive_buffer.size(), skipped_size_ > 0 ? skipped_size_ : max_read_size_));
     const ssize_t size =
-        recv(GetDescriptor(), buffer.data(), buffer.size(), is_discarding_ ? MSG_TRUNC : 0);
+        recv(GetDescriptor(), buffer.data(), buffer.size(), skipped_size_ > 0 ? MSG_TRUNC : 0);
     if (size > 0) {
-      handler_->HandleData({buffer.data(), is_discarding_ ? 0 : size_t(size)});
+      skipped_size_ -= std::min<size_t>(skipped_size_, size);
+      handler_->HandleData({buffer.data(), size_t(size)});
     } else if (size == 0) {
       DeferWork();  // The peer may have closed only its own direction, so writing continues.
       is_half_closed_ = handler_->HandleEndOfInput();

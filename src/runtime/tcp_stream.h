@@ -43,7 +43,7 @@ class TcpStream final : public Connection, private EventSource {
   uint64_t GetRetransmissionCount() const override;
   void SetResetOnClose(bool is_enabled) override;
   void SetReadingEnabled(bool is_enabled) override;
-  void DiscardInput() override { is_discarding_ = true; }
+  void SkipBytes(size_t count) override { skipped_size_ = count; }
   void SetMaxReadSize(size_t size) override { max_read_size_ = size; }
   std::string GetPeerHost() const override;
   std::string_view GetPendingStep() const override;
@@ -79,9 +79,9 @@ class TcpStream final : public Connection, private EventSource {
   std::string send_queue_;
   size_t sent_byte_count_ = 0;  // The prefix of send_queue_ that the socket has taken.
   size_t max_read_size_ = SIZE_MAX;
+  size_t skipped_size_ = 0;
   State state_;
   bool is_reading_enabled_ = true;
-  bool is_discarding_ = false;
   bool is_half_closed_ = false;  // The handler has accepted the end of input.
   bool is_write_blocked_ = false;
   bool should_notify_drain_ = false;

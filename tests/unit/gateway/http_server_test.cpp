@@ -308,24 +308,6 @@ TEST_F(HttpServerTest, BoundsRequestBytesUntilTheClientDisconnects) {
   EXPECT_EQ(answered_count_, 4);  // The holder's handler was cancelled.
 }
 
-TEST_F(HttpServerTest, RetryDelayGrowsWithTheRefusedBytes) {
-  constexpr size_t kBodySize = 600 * kKiB;
-  Connect().SendBytes(FormatPostRequest("/slow", std::string(kBodySize, 'x')));
-  world_.RunFor(1s);
-  ParsedResponse refusal;
-  for (int count = 0; count < 15; ++count) {
-    RawHttpClient& client = Connect();
-    refusal = client.SendRequest(FormatPostHeader("/", kBodySize));
-    ASSERT_EQ(refusal.result_int(), 429);
-    client.Close();
-    world_.RunFor(1ms);  // Frees the connection.
-  }
-  EXPECT_EQ(refusal["Retry-After"], "2");
-  const int delay_ms = nlohmann::json::parse(refusal.body()).at("error").at("retry_after_ms");
-  EXPECT_GT(delay_ms, 1000);
-  EXPECT_LE(delay_ms, 2000);
-}
-
 TEST_F(HttpServerTest, BoundsUnreadResponses) {
   RawHttpClient& holder = Connect();
   holder.SetReadingEnabled(false);

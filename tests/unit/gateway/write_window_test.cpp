@@ -4,8 +4,6 @@
 
 #include <deque>
 
-#include "http/retry_pacer.h"
-
 namespace waybill {
 namespace {
 
@@ -35,33 +33,6 @@ TEST(WriteWindowTest, QueueDelaySettlesNearTheTargetAtAnyThroughput) {
     EXPECT_GE(delay, WriteWindow::kTargetDelay);
     EXPECT_LE(delay, WriteWindow::kTargetDelay + 10ms);
   }
-}
-
-TEST(RetryPacerTest, SpacesRetriesByTheirSizeUpToTheLimit) {
-  RetryPacer pacer;
-  const TimePoint now(1h);
-  constexpr size_t kSize = RetryPacer::kBytesPerSecond / 10;
-  for (int index = 0; index < 100; ++index) {
-    EXPECT_EQ(pacer.ScheduleRetry(kSize, now),
-              std::min<Duration>(index * 100ms, RetryPacer::kMaxDelay));
-  }
-  EXPECT_EQ(pacer.ScheduleRetry(kSize, now + RetryPacer::kMaxDelay), 0s);
-}
-
-TEST(RetryPacerTest, SpacesOverloadRetriesByTheAcceptedBytes) {
-  // Refuses 100 requests a second, and accepts one for each refusals_per_acceptance.
-  const auto get_final_delay = [](int refusals_per_acceptance) {
-    RetryPacer pacer;
-    Duration delay{};
-    for (int index = 1; index <= 1000; ++index) {
-      const TimePoint now(1h + index * 10ms);
-      if (index % refusals_per_acceptance == 0) pacer.RecordAcceptance(300 * kKiB, now);
-      delay = pacer.ScheduleOverloadRetry(300 * kKiB, now);
-    }
-    return delay;
-  };
-  EXPECT_EQ(get_final_delay(2), 0s);
-  EXPECT_GT(get_final_delay(10), RetryPacer::kMaxDelay - 500ms);
 }
 
 }  // namespace

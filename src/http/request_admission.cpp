@@ -1,0 +1,131 @@
+#include "http/request_admission.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <array>
+#include <bit>
+#include <cmath>
+
+#include "common/hash.h"
+
+namespace waybill {
+namespace {
+
+// A request, and so a refusal, takes about as much CPU time as this many bytes of events.
+constexpr size_t kRequestCost = 2 * kKiB;
+// Refusals get one part in this many of the CPU time.
+constexpr int kRefusalShareDivisor = 10;
+constexpr Duration kMinTimerDelay = 100us;
+constexpr size_t kCompressionRatio = 8;
+
+// Batches of very different sizes come from different programs, or from a backfill.
+uint64_t ComputeFlowId(const ServerRequest& request, RequestAdmission::ConnectionState connection,
+                       size_t body_size) {
+  return ComputeChecksum(connection.peer_host,
+                         ComputeChecksum(GetValueBytes(
+                             std::array<uint64_t, 3>{request.producer_digest, connection.is_sparse,
+                                                     uint64_t(std::bit_width(body_size) / 2)})));
+}
+
+Task<> HoldTicket(Clock& clock, AdmissionQueue::Ticket /*ticket*/, Duration duration) {
+  co_await SleepFor(clock, duration);
+}
+
+}  // namespace
+
+void RequestAdmission::ConnectionUsage::RecordRequestStart(TimePoint now) {
+  idle_surplus_ = std::min(idle_surplus_ + (now - change_time_.value_or(now)), 2 * kMaxDelay);
+  change_time_ = now;
+}
+
+// The pause before a retry is no idle time.
+void RequestAdmission::ConnectionUsage::RecordResponse(bool is_refusal, TimePoint now) {
+  idle_surplus_ = std::max(idle_surplus_ - (now - change_time_.value_or(now)), -kMaxDelay);
+  change_time_ = is_refusal ? std::nullopt : std::optional(now);
+}
+
+RequestAdmission::WritePermit::WritePermit(RequestAdmission& owner, AdmissionQueue::Ticket ticket,
+                                           size_t cost)
+    : owner_(owner),
+      ticket_(std::move(ticket)),
+      cost_(cost),
+      outlier_timer_(
+          owner.clock_.StartTimer(owner.clock_.GetTime() + owner.write_limit_.GetOutlierLatency(),
+                                  [this] { ticket_.reset(); })) {}
+
+void RequestAdmission::WritePermit::RecordResponse(const ServerResponse& response) {
+  has_response_ = true;
+  confirmation_time_ = response.confirmation_time;
+  if (response.status_code == 200) confirmation_time_ = owner_.clock_.GetTime();
+}
+
+RequestAdmission::WritePermit::~WritePermit() {
+  owner_.clock_.CancelTimer(outlier_timer_);
+  if (!body_end_time_) return;
+  WriteLimit& limit = owner_.write_limit_;
+  AdmissionQueue& queue = owner_.writes_;
+  const Duration latency = confirmation_time_.value_or(owner_.clock_.GetTime()) - *body_end_time_;
+  // Without a confirmation, the latency is only a lower bound.
+  if (!confirmation_time_ && latency <= limit.GetTargetLatency()) return;
+  const int64_t wall_time_us = owner_.clock_.GetWallTimeUs();
+  limit.RecordLatency(latency, wall_time_us);
+  // The latencies of a measurement say nothing about the limit.
+  if (queue.GetCapacity() == limit.GetByteCount()) {
+    limit.UpdateByteCount(cost_, std::max(queue.GetUsedCapacity(), cost_));
+  }
+  const bool is_measuring = queue.GetWaiterCount() > 0 && limit.ShouldMeasureBase(wall_time_us);
+  queue.SetCapacity(is_measuring ? 1 : limit.GetByteCount());
+  if (confirmation_time_) owner_.AddAdmittedCost(cost_);
+  // The shards may still work for a client that has left.
+  if (!has_response_ && ticket_) {
+    owner_.tasks_.Spawn(
+        HoldTicket(owner_.clock_, *std::move(ticket_), std::min(latency, kMaxDelay)));
+  }
+}
+
+Task<Status> RequestAdmission::AdmitWrite(const ServerRequest& request,
+                                          std::optional<size_t> body_size,
+                                          ConnectionState connection,
+                                          std::optional<WritePermit>& permit) {
+  const size_t size = body_size.value_or(kMaxBatchCost / 4) *
+                      (request.content_encoding.empty() ? 1 : kCompressionRatio);
+  const size_t cost = std::min(size + kRequestCost, kMaxBatchCost);
+  CO_ASSIGN_OR_RETURN(AdmissionQueue::Ticket ticket,
+                      co_await writes_.Acquire({cost, ComputeFlowId(request, connection, size)}));
+  permit.emplace(*this, std::move(ticket), cost);
+  co_return OkStatus();
+}
+
+bool RequestAdmission::TryAdmitLookup() { return lookups_.TryStart(); }
+
+Task<Status> RequestAdmission::AdmitLookup(const ServerRequest& request,
+                                           ConnectionState connection) {
+  CO_RETURN_IF_ERROR(
+      co_await lookups_.WaitForStart({.flow_id = ComputeFlowId(request, connection, 0)}));
+  AddAdmittedCost(kRequestCost);
+  co_return OkStatus();
+}
+
+// By Little's law, delaying each of n refusals by n / rate lets them leave at that rate.
+Task<> RequestAdmission::DelayRefusal() {
+  using Seconds = std::chrono::duration<double>;
+  const double useful_rate = AddAdmittedCost(0) / kRequestCost / Seconds(kMaxDelay).count();
+  const double idle_rate = 1 / Seconds(std::max(timer_delay_, kMinTimerDelay)).count();
+  const Seconds delay(double(delayed_refusal_count_) * kRefusalShareDivisor /
+                      (useful_rate + idle_rate));
+  const TimePoint end_time =
+      clock_.GetTime() + std::min(std::chrono::duration_cast<Duration>(delay), kMaxDelay);
+  ++delayed_refusal_count_;
+  const absl::Cleanup end_delay = [this] { --delayed_refusal_count_; };
+  co_await SleepUntil(clock_, end_time);
+  timer_delay_ += (clock_.GetTime() - end_time - timer_delay_) / 8;
+}
+
+double RequestAdmission::AddAdmittedCost(size_t cost) {
+  const TimePoint now = clock_.GetTime();
+  const Duration age = now - std::exchange(admission_time_, now);
+  admitted_cost_ = admitted_cost_ * std::exp(-std::abs(age / (1.0 * kMaxDelay))) + double(cost);
+  return admitted_cost_;
+}
+
+}  // namespace waybill

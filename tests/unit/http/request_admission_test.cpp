@@ -1,0 +1,181 @@
+// Gateways in front of a model of the cluster: one queue, and a fixed latency.
+#include "http/request_admission.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "simulation/world/world.h"
+
+namespace waybill {
+namespace {
+
+constexpr size_t kBatchSize = 330'000;
+constexpr Duration kClientTimeout = 2s;
+
+class RequestAdmissionTest : public testing::Test {
+ protected:
+  struct Producer {
+    std::string host;
+    // Of the first shard, which fails its events. The others confirm theirs.
+    std::optional<Duration> failure_delay;
+    std::vector<Duration> latencies;
+    size_t refusal_count = 0;
+    size_t timeout_count = 0;
+  };
+
+  void AddGateways(int count) {
+    while (count-- > 0) gateways_.emplace_back(clock_);
+  }
+
+  // The cluster also works for a client that has left, until its own deadline.
+  Task<> SendBatch(Producer& producer, Future<bool> is_saved) {
+    const TimePoint start_time = clock_.GetTime();
+    RequestAdmission& gateway = gateways_[runtime_.random() % gateways_.size()];
+    std::optional<RequestAdmission::WritePermit> permit;
+    if (!(co_await gateway.AdmitWrite({}, kBatchSize, {producer.host}, permit)).ok()) {
+      co_await gateway.DelayRefusal();
+      ++producer.refusal_count;
+      co_return is_saved.SetValue(false);
+    }
+    permit->RecordBodyEnd();
+    if (busy_end_time_ > clock_.GetTime() + 2 * kClientTimeout) co_await SleepFor(clock_, 1h);
+    busy_end_time_ = std::max(busy_end_time_, clock_.GetTime()) + service_time_;
+    co_await SleepUntil(clock_, busy_end_time_ + base_latency_);
+    ServerResponse response;
+    if (producer.failure_delay) {
+      response = {.status_code = 503, .confirmation_time = clock_.GetTime()};
+      co_await SleepFor(clock_, *producer.failure_delay);
+    }
+    permit->RecordResponse(response);
+    producer.latencies.push_back(clock_.GetTime() - start_time);
+    is_saved.SetValue(true);
+  }
+
+  Task<> AttemptBatch(Producer& producer) {
+    const Future<bool> is_saved;
+    TaskScope attempt;
+    attempt.Spawn(SendBatch(producer, is_saved));
+    if (!co_await is_saved.WaitUntil(clock_, clock_.GetTime() + kClientTimeout)) {
+      ++producer.timeout_count;
+    } else if (!co_await is_saved.TakeValue()) {
+      co_await SleepFor(clock_, 5ms);  // It ignores Retry-After.
+    }
+  }
+
+  Task<> RunClient(Producer& producer) {
+    while (true) co_await AttemptBatch(producer);
+  }
+
+  Task<> OfferLoad(Producer& producer, int batches_per_second) {
+    std::exponential_distribution<double> interval(batches_per_second);
+    while (true) {
+      tasks_.Spawn(AttemptBatch(producer));
+      co_await SleepFor(clock_, int64_t(interval(runtime_.random) * 1e6) * 1us);
+    }
+  }
+
+  void StartFlood(int client_count = 512) {
+    while (client_count-- > 0) tasks_.Spawn(RunClient(heavy_));
+  }
+
+  // Returns the batches a second that the producers have saved, once the limits have settled.
+  double MeasureGoodput() {
+    world_.RunFor(15s);
+    for (Producer* producer : {&heavy_, &light_}) {
+      *producer = {producer->host, producer->failure_delay};
+    }
+    world_.RunFor(20s);
+    return double(heavy_.latencies.size() + light_.latencies.size()) / 20;
+  }
+
+  World world_;
+  Runtime& runtime_ = world_.AddProcess("node").GetRuntime();
+  Clock& clock_ = runtime_.clock;
+  Duration service_time_ = 5ms;
+  Duration base_latency_ = 10ms;
+  TimePoint busy_end_time_;
+  std::deque<RequestAdmission> gateways_;
+  Producer heavy_{"10.0.0.1"};
+  Producer light_{"10.0.0.2"};
+  TaskScope tasks_;
+};
+
+TEST_F(RequestAdmissionTest, FloodKeepsTheRateAndBarelyDelaysALightProducer) {
+  AddGateways(6);
+  StartFlood();
+  tasks_.Spawn(OfferLoad(light_, 10));
+  EXPECT_GE(MeasureGoodput(), 195);
+  EXPECT_EQ(heavy_.timeout_count + light_.timeout_count + light_.refusal_count, 0);
+  std::ranges::sort(light_.latencies);
+  EXPECT_LE(light_.latencies[light_.latencies.size() * 99 / 100] / 1ms, 250);
+}
+
+TEST_F(RequestAdmissionTest, RefusalsStayAShareOfTheUsefulWork) {
+  AddGateways(6);
+  StartFlood(2000);
+  // A tenth of the useful work, and of each idle event loop.
+  const double goodput = MeasureGoodput();
+  EXPECT_GE(goodput, 195);
+  EXPECT_LE(double(heavy_.refusal_count) / 20, 16.5 * goodput + 6 * 1100);
+}
+
+TEST_F(RequestAdmissionTest, ManyGatewaysKeepTheRateOfAStarvedCluster) {
+  AddGateways(144);
+  service_time_ = 10ms;
+  StartFlood();
+  EXPECT_GE(MeasureGoodput(), 90);
+}
+
+TEST_F(RequestAdmissionTest, RateFollowsASuddenLossOfCapacityAndItsReturn) {
+  AddGateways(12);
+  StartFlood();
+  world_.RunFor(5s);
+  service_time_ = 100ms;
+  EXPECT_GE(MeasureGoodput(), 9);
+  service_time_ = 5ms;
+  world_.RunFor(4s);
+  heavy_.latencies.clear();
+  world_.RunFor(1s);
+  EXPECT_GE(heavy_.latencies.size(), 180);
+}
+
+TEST_F(RequestAdmissionTest, HighLatencyWithoutQueueingLimitsNothing) {
+  AddGateways(3);
+  service_time_ = 1ms;
+  tasks_.Spawn(OfferLoad(light_, 200));
+  world_.RunFor(5s);
+  base_latency_ = 400ms;
+  EXPECT_GE(MeasureGoodput(), 190);
+  EXPECT_EQ(light_.refusal_count, 0);
+}
+
+TEST_F(RequestAdmissionTest, FailedShardDoesNotLimitTheOthers) {
+  AddGateways(3);
+  service_time_ = 1ms;
+  light_.failure_delay = 1500ms;
+  tasks_.Spawn(OfferLoad(light_, 200));
+  EXPECT_GE(MeasureGoodput(), 190);
+  EXPECT_EQ(light_.refusal_count, 0);
+}
+
+TEST(ConnectionUsageTest, OnlyAConnectionThatIsMostlyIdleIsSparse) {
+  const auto is_sparse = [](Duration busy_time, Duration idle_time, bool is_refused) {
+    RequestAdmission::ConnectionUsage usage;
+    TimePoint now;
+    for (int count = 0; count < 3; ++count, now += idle_time) {
+      usage.RecordRequestStart(now);
+      usage.RecordResponse(is_refused, now += busy_time);
+    }
+    usage.RecordRequestStart(now);
+    return usage.IsSparse();
+  };
+  EXPECT_TRUE(is_sparse(100ms, 500ms, false));
+  EXPECT_FALSE(is_sparse(100ms, 5ms, false));
+  EXPECT_FALSE(is_sparse(1ms, 500ms, true));
+  EXPECT_FALSE(RequestAdmission::ConnectionUsage().IsSparse());
+}
+
+}  // namespace
+}  // namespace waybill
