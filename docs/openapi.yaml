@@ -260,6 +260,46 @@ paths:
               schema: {type: string, description: One Event on each line.}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/changes:
+    get:
+      operationId: readChanges
+      tags: [events]
+      summary: Read the next page of the change feed
+      description: Needs either `cursor` or `start`. A cursor that cannot be continued gets a 410.
+      x-required-role: read
+      parameters:
+        - {name: cursor, in: query, description: An earlier next_cursor., schema: {type: string}}
+        - {name: start, in: query, schema: {type: string, enum: [oldest, now]}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: wait_ms, in: query, description: Waits this long for the first change., schema: {type: integer, minimum: 0, maximum: 30000}}
+        - {name: partition, in: query, description: "The I-th of N disjoint sets of shipments, from 0.", schema: {type: string, pattern: "^[0-9]+/[0-9]+$"}}
+      responses:
+        "200":
+          description: The changes of one shipment are in commit order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [changes, next_cursor, has_more]
+                properties:
+                  next_cursor: {type: string}
+                  has_more: {type: boolean, description: False if every shard has given all of its changes.}
+                  changes:
+                    type: array
+                    items:
+                      type: object
+                      required: [type]
+                      properties:
+                        type: {type: string, enum: [event, retract, erase, reorder]}
+                        event: {$ref: "#/components/schemas/Event"}
+                        event_digest: {type: string, pattern: "^[0-9a-f]{32}$"}
+                        order: {$ref: "#/components/schemas/Hex64"}
+                        shipment_id: {type: string}
+                        event_time: {type: string}
+                        from: {type: string}
+                        to: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/routing:
     get:
       operationId: getRouting
@@ -1040,7 +1080,7 @@ components:
         code:
           type: string
           enum: [invalid_argument, unauthenticated, permission_denied, not_found, method_not_allowed,
-                 request_timeout, conflict, limit_exceeded, unsupported_media_type, overloaded,
+                 request_timeout, conflict, gone, limit_exceeded, unsupported_media_type, overloaded,
                  header_too_large, internal, not_implemented, unavailable, tls_required]
         message: {type: string}
         retryable: {type: boolean}

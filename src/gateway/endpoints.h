@@ -48,6 +48,7 @@ EndpointResult ReadLatestEvents(EndpointCall& call);
 EndpointResult QueryEvents(EndpointCall& call);
 EndpointResult ExportEvents(EndpointCall& call);
 EndpointResult DescribeRouting(EndpointCall& call);
+EndpointResult ReadChanges(EndpointCall& call);
 EndpointResult DescribeCluster(EndpointCall& call);
 EndpointResult ReadNodeMetrics(EndpointCall& call);
 EndpointResult ReadClusterMetrics(EndpointCall& call);

@@ -24,6 +24,8 @@ constexpr std::string_view kQueryParameters[] = {"token",      "consistency", "f
                                                  "timeout_ms", "source"};
 constexpr std::string_view kExportParameters[] = {"token",  "consistency", "from",     "to",
                                                   "cursor", "timezone",    "partition"};
+constexpr std::string_view kChangesParameters[] = {"cursor", "start", "limit", "wait_ms",
+                                                   "partition"};
 constexpr std::string_view kClusterParameters[] = {"history"};
 constexpr std::string_view kStopParameters[] = {"names", "racks"};
 constexpr std::string_view kPartsParameters[] = {"shard", "node"};
@@ -60,6 +62,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/query", "", kRead, QueryEvents, kQueryParameters, kJsonMediaTypes},
     {"GET", "/v1/export", "", kRead, ExportEvents, kExportParameters, {}},
     {"GET", "/v1/routing", "", kRead, DescribeRouting, {}, {}},
+    {"GET", "/v1/changes", "", kRead, ReadChanges, kChangesParameters, {}},
     {"GET", "/v1/cluster", "", kMetrics, DescribeCluster, kClusterParameters, {}},
     {"GET", "/v1/parts", "", kAdmin, DescribeParts, kPartsParameters, {}},
     {"POST", "/v1/parts/accept-loss", "", kAdmin, AcceptLoss, kLossParameters, kJsonMediaTypes},

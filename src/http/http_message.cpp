@@ -25,6 +25,7 @@ constexpr auto kStatusDescriptions = std::to_array<StatusDescription>({
     {405, "Method Not Allowed", "method_not_allowed"},
     {408, "Request Timeout", "request_timeout"},
     {409, "Conflict", "conflict"},
+    {410, "Gone", "gone"},
     {413, "Content Too Large", "limit_exceeded"},
     {415, "Unsupported Media Type", "unsupported_media_type"},
     {429, "Too Many Requests", "overloaded"},

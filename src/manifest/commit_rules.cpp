@@ -131,7 +131,10 @@ StatusOr<Commit> ParseCommit(const proto::CommitRequest& request, const proto::S
   }
 
   RETURN_IF_ERROR(CheckDistinctIds(commit));
-  const EntrySummary inputs = SummarizeEntries(commit.inputs, ReadCutoff(request));
+  EntrySummary inputs = SummarizeEntries(commit.inputs, ReadCutoff(request));
+  inputs.rows += {-request.erased_row_count(), -request.erased_row_digest()};
+  inputs.min_visible_row_count -=
+      std::min(inputs.min_visible_row_count, request.erased_row_count());
   RETURN_IF_ERROR(CheckMergeOutputs(inputs, SummarizeEntries(commit.added, kNoCutoff)));
   for (ManifestEntry& output : commit.added) {
     output.level = inputs.max_level + 1;

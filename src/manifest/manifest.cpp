@@ -25,6 +25,7 @@ ManifestEntry FromProto(const proto::ManifestEntry& entry) {
           FromProto(entry.has_visible_range() ? entry.visible_range() : entry.hash_range()),
       .level = entry.level(),
       .insert_versions = {entry.first_insert_version(), entry.last_insert_version()},
+      .erasure_version = entry.erasure_version(),
   };
 }
 
@@ -45,6 +46,7 @@ void ToProto(const ManifestEntry& entry, proto::ManifestEntry* output) {
   output->set_level(entry.level);
   output->set_first_insert_version(entry.insert_versions.first);
   output->set_last_insert_version(entry.insert_versions.last);
+  output->set_erasure_version(entry.erasure_version);
 }
 
 Manifest::Manifest(const proto::ManifestSnapshot& snapshot) {
@@ -65,6 +67,8 @@ Manifest Manifest::MakeSuccessor(std::span<const Manifest* const> predecessors,
         std::max(successor.head_commit_version_, predecessor->head_commit_version_);
     successor.head_order_version_ =
         std::max(successor.head_order_version_, predecessor->head_order_version_);
+    successor.feed_start_version_ =
+        std::max(successor.feed_start_version_, predecessor->feed_start_version_);
     for (const ManifestEntry& loss : predecessor->losses_) {
       if (loss.visible_range.Overlaps(hash_range)) AddLoss(loss, successor.losses_);
     }
@@ -112,6 +116,7 @@ void Manifest::SetHeader(const proto::ManifestSnapshot& snapshot) {
   head_version_ = snapshot.head_version();
   head_commit_version_ = snapshot.head_commit_version();
   head_order_version_ = snapshot.head_order_version();
+  feed_start_version_ = snapshot.feed_start_version();
   cutoff_us_ = ReadCutoff(snapshot);
   SetLosses(snapshot.losses());
 }
@@ -127,6 +132,7 @@ void Manifest::FillHeader(proto::ManifestSnapshot& snapshot) const {
   snapshot.set_head_version(head_version_);
   snapshot.set_head_commit_version(head_commit_version_);
   snapshot.set_head_order_version(head_order_version_);
+  snapshot.set_feed_start_version(feed_start_version_);
   WriteCutoff(cutoff_us_, snapshot);
   for (const ManifestEntry& loss : losses_) ToProto(loss, snapshot.add_losses());
 }
@@ -165,6 +171,7 @@ void Manifest::ReplayEdit(const proto::ShardEdit& edit) {
   for (const proto::ManifestEntry& entry : edit.added()) SetEntry(FromProto(entry));
   if (edit.has_cutoff_us()) SetCutoff(edit.cutoff_us());
   if (!edit.losses().empty()) SetLosses(edit.losses());
+  if (!edit.losses().empty() || edit.resets_feed()) feed_start_version_ = edit.version();
   for (const proto::PartId& id : edit.resolved_parts()) pending_parts_.erase(FromProto(id));
   AddPendingParts(edit.pending_parts());
   version_ = edit.version();

@@ -18,6 +18,7 @@ struct ManifestEntry {
   HashRange visible_range;
   uint32_t level = 0;
   VersionRange insert_versions{0, 0};
+  uint64_t erasure_version = 0;
 
   bool IsWhollyVisible() const { return visible_range == part.hash_range; }
   // Whether a merge under cutoff_us keeps every row of the part.
@@ -71,6 +72,7 @@ class Manifest {
   // No row that was inserted in this epoch has a higher one.
   uint64_t GetHeadCommitVersion() const { return head_commit_version_; }
   uint64_t GetHeadOrderVersion() const { return head_order_version_; }
+  LogIndex GetFeedStartVersion() const { return feed_start_version_; }
   const EntryMap& GetEntries() const { return entries_; }
   // The pointer is valid until the next edit.
   const ManifestEntry* FindEntry(PartId id) const;
@@ -116,6 +118,7 @@ class Manifest {
   LogIndex head_version_ = 0;
   uint64_t head_commit_version_ = 0;
   uint64_t head_order_version_ = 0;
+  LogIndex feed_start_version_ = 0;
   int64_t cutoff_us_ = kNoCutoff;
   // At most the last event time of each entry. A day's parts all end near its end, so the entries
   // are rarely scanned, and need no index by time.

@@ -21,6 +21,7 @@
 #include "recovery/shard_restore.h"
 #include "recovery/survey_service.h"
 #include "repair/repair_service.h"
+#include "replica/change_service.h"
 #include "replica/expiry_cleanup.h"
 #include "replica/replica_set.h"
 #include "runtime/backoff.h"
@@ -109,6 +110,7 @@ class Node::Implementation {
         router_(runtime, rpc_, coordinators_, topology_watcher_),
         restore_writer_(runtime, rpc_, topology_watcher_),
         queries_(runtime, replicas_),
+        changes_(runtime, replicas_),
         repair_(replicas_, router_),
         backups_(runtime, replicas_, topology_watcher_, options_.backup),
         keeper_(runtime, options_.data_directory),
@@ -128,6 +130,7 @@ class Node::Implementation {
     });
     replicas_.AddMethods(server_);
     queries_.AddMethods(server_);
+    changes_.AddMethods(server_);
     repair_.AddMethods(server_);
     backups_.AddMethods(server_);
     survey_.AddMethods(server_);
@@ -446,6 +449,7 @@ class Node::Implementation {
   Router router_;
   WriteRouter restore_writer_;
   QueryService queries_;
+  ChangeService changes_;
   RepairService repair_;
   BackupService backups_;
   TopologyKeeper keeper_;

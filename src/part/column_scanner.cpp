@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "part/erased_rows.h"
 #include "part/format1/block_columns.h"
 #include "part/format2/block_columns.h"
 #include "part/part_cursor.h"
@@ -129,12 +130,18 @@ class BlockScanner final : public ColumnScanner {
            (ranges_.hashes.empty() || !SelectHashes(ranges_.hashes, range).empty());
   }
 
+  bool MayHaveErasedRows(const RowBounds& bounds) const {
+    return ranges_.erasures && ranges_.erasures.MayCover(bounds.hash_range, bounds.time_range);
+  }
+
   // Returns false if no row within bounds is selected, or if the visitor has taken the bounds.
   bool ShouldRead(const RowBounds& bounds, ColumnVisitor& visitor) {
     ranges_.time_range = ranges_.time_range.Intersect(visitor.GetNeededTimes());
     if (!ranges_.time_range.Overlaps(bounds.time_range) || !HasAnyHash(bounds.hash_range)) {
       return false;
     }
+    if (MayHaveErasedRows(bounds)) return true;
+    if (ranges_.selects_erased_rows) return false;
     return !HasAllHashes(bounds.hash_range) || !ranges_.time_range.Contains(bounds.time_range) ||
            !visitor.TryAddBounds(bounds.time_range, bounds.row_count);
   }
@@ -183,6 +190,9 @@ class BlockScanner final : public ColumnScanner {
     BlockColumns& columns = *reader_->columns;
     RETURN_IF_ERROR(columns.OpenBlock(loader, block.bounds, dictionary));
     SelectRows(block.bounds, columns, reader_->rows);
+    if (MayHaveErasedRows(block.bounds)) {
+      FilterErasedRows(ranges_.erasures, ranges_.selects_erased_rows, columns, reader_->rows);
+    }
     if (!reader_->rows.empty()) visitor.AddBatch(columns, reader_->rows);
     return columns.GetStatus();
   }

@@ -15,6 +15,8 @@ struct ScanRanges {
   TimeRange time_range;
   // Unless it is empty, only rows with these shipment hashes are selected. It is sorted.
   std::span<const uint64_t> hashes;
+  PartErasures erasures;             // The rows that they cover are not selected,
+  bool selects_erased_rows = false;  // or only those are.
 };
 
 class ColumnVisitor {

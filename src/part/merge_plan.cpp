@@ -24,6 +24,7 @@ StatusOr<MergePlan> MergePlan::Create(std::span<const VisiblePart> inputs,
       failed_part = input.part->GetInfo().id;
       return std::move(estimate).status();
     }
+    plan.has_erasure_rows_ |= HasErasureRows(input.part->GetInfo());
     plan.row_count_ += estimate->row_count;
     if (estimate->row_count > 0) plan.inputs_.push_back(*std::move(estimate));
   }
@@ -61,6 +62,11 @@ void MergePlan::SelectDays(uint64_t min_day_row_count) {
   }
   KeepLargestDays(days, kMaxSeparatedDays);
   for (const DayCount& day : days) separated_days_.push_back(day.day);
+  // A replica loads every part with erasures, and such a part never expires as a whole.
+  constexpr int64_t kErasureDay = GetDay(kErasureTime);
+  if (has_erasure_rows_ && std::ranges::count(separated_days_, kErasureDay) == 0) {
+    separated_days_.push_back(kErasureDay);
+  }
 }
 
 void MergePlan::CountGroupRows(InputEstimate& input) const {

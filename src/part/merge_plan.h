@@ -51,6 +51,7 @@ class MergePlan {
 
   uint16_t format_version_ = 0;
   uint64_t row_count_ = 0;
+  bool has_erasure_rows_ = false;
   uint64_t target_part_bytes_ = 0;
   HashRange hull_ = HashRange::MakeEmpty();
   std::vector<InputEstimate> inputs_;

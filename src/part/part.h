@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "event/row.h"
+#include "part/erasure_set.h"
 #include "part/page_source.h"
 #include "part/part_cache.h"
 #include "part/part_info.h"
@@ -113,11 +114,21 @@ class Part {
 struct VisiblePart {
   std::shared_ptr<const Part> part;
   HashRange visible_range;
+  // ScanParts and ScanShipment skip the rows that they cover. So does a ColumnScanner that has
+  // them.
+  PartErasures erasures;
 
+  // As Part::ScanShipment, for the rows that are visible and not erased.
+  Status ScanShipment(const ShipmentScan& scan, ReadMode mode, RowVisitor visitor) const;
   // The digest of the stamps of the visible rows that are not below cutoff_us. Its sum over the
   // inputs of a merge equals its sum over the outputs. Blocks, and decodes the rows unless all of
   // them count.
   StatusOr<uint64_t> ComputeStampDigest(int64_t cutoff_us = kNoCutoff) const;
 };
+
+// The parts of one selection share their ErasureSet. Returns null if they have none.
+inline const ErasureSet* FindErasureSet(std::span<const VisiblePart> parts) {
+  return parts.empty() ? nullptr : parts.front().erasures.set.get();
+}
 
 }  // namespace waybill

@@ -21,7 +21,7 @@ struct MergeOutputFile {
   std::unique_ptr<File> file;
 };
 
-// A merge has at most this many outputs open, plus one for the other days.
+// A merge has at most this many outputs open, plus one for the other days and one for erasures.
 inline constexpr size_t kMaxSeparatedDays = 16;
 
 struct MergeOptions {

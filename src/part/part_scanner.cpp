@@ -16,6 +16,7 @@ enum class InputState : uint8_t { kUnopened, kReading, kFinished };
 // of thousands of hash slices holds buffers only for those that overlap.
 struct ScanInput {
   const Part* part = nullptr;
+  const PartErasures* erasures = nullptr;
   HashRange hash_range;
   InputState state = InputState::kUnopened;
   std::span<const StampedRow> rows;  // The rest of the current block.
@@ -37,7 +38,9 @@ class PartScanner {
       ScanInput& input = inputs_[winner.input_index];
       if (input.state == InputState::kFinished) return OkStatus();
       if (input.state == InputState::kReading) {
-        if (!visitor(input.rows.front())) return OkStatus();
+        const StampedRow& row = input.rows.front();
+        const bool is_erased = input.erasures != nullptr && input.erasures->CoversRow(row);
+        if (!is_erased && !visitor(row)) return OkStatus();
         input.rows = input.rows.subspan(1);
         if (!input.rows.empty()) continue;
       }
@@ -123,10 +126,13 @@ Status ScanParts(std::span<const VisiblePart> parts, HashRange hash_range,
     after = RowView(after_bytes.data());
   }
   std::vector<ScanInput> inputs;
-  for (const auto& [part, visible_range] : parts) {
+  for (const auto& [part, visible_range, erasures] : parts) {
     const HashRange range =
         hash_range.Intersect(visible_range).Intersect(part->GetInfo().hash_range);
-    if (!range.IsEmpty()) inputs.push_back({.part = part.get(), .hash_range = range});
+    if (range.IsEmpty()) continue;
+    const bool may_have_erased_rows =
+        erasures && erasures.MayCover(range, part->GetInfo().time_range);
+    inputs.push_back({part.get(), may_have_erased_rows ? &erasures : nullptr, range});
   }
   if (inputs.empty()) return OkStatus();
   return PartScanner(std::move(inputs), after).VisitRows(visitor, failed_part);

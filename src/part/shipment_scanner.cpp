@@ -113,4 +113,12 @@ Status Part::ScanShipment(const ShipmentScan& scan, ReadMode mode, RowVisitor vi
   return source_.AnnotateError(ShipmentScanner(source_, scan, mode, visitor).ScanPart());
 }
 
+Status VisiblePart::ScanShipment(const ShipmentScan& scan, ReadMode mode,
+                                 RowVisitor visitor) const {
+  if (!visible_range.Contains(scan.hash)) return OkStatus();
+  if (!erasures) return part->ScanShipment(scan, mode, visitor);
+  return part->ScanShipment(
+      scan, mode, [&](const StampedRow& row) { return erasures.CoversRow(row) || visitor(row); });
+}
+
 }  // namespace waybill

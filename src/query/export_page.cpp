@@ -78,48 +78,70 @@ class PageBuilder {
   size_t examined_bytes_ = 0;
 };
 
-Status VisitPositions(const ShipmentLookup& lookup, ReadContext& context,
-                      absl::FunctionRef<void(const TimelinePosition&)> visitor) {
+// In the timeline's order.
+StatusOr<std::vector<TimelinePosition>> ListPositions(const ShipmentLookup& lookup,
+                                                      ReadContext& context) {
   const ShipmentScan scan{lookup.shipment_id, lookup.hash, lookup.time_range};
-  const auto visit_row = [&](const StampedRow& row) {
-    visitor(TimelinePosition::FromRow(row, row.stamp.order_version));
+  std::vector<TimelinePosition> positions;
+  const auto add_row = [&](const StampedRow& row) {
+    positions.push_back(TimelinePosition::FromRow(row, row.stamp.order_version));
     return true;
   };
   for (const VisiblePart& part : lookup.parts) {
-    const Status status = part.part->ScanShipment(scan, context.GetMode(), visit_row);
+    const Status status = part.ScanShipment(scan, context.GetMode(), add_row);
     if (status.ok()) continue;
     context.failed_part = part.part->GetInfo().id;
     return status;
   }
-  return OkStatus();
+  std::ranges::sort(positions);
+  return positions;
+}
+
+Status MakeAmbiguousCursorError(std::string_view cause) {
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "{}, so its position among the events with its shipment_id and event_time is "
+      "unknown; use 32 zeros as the tie breaker, and drop the lines that were received "
+      "already",
+      cause);
 }
 
 // Sets lookup.after, and after_ties.count, to the position of tie among the rows of lookup.
 Status LocateTie(const proto::ExportedTie& tie, ShipmentLookup& lookup, ReadContext& context) {
   const Fingerprint tie_breaker{tie.tie_breaker_high(), tie.tie_breaker_low()};
   if (tie_breaker == Fingerprint{}) return OkStatus();
-  uint64_t stored_count = 0;
-  RETURN_IF_ERROR(VisitPositions(lookup, context, [&](const TimelinePosition& position) {
-    ++stored_count;
-    if (position.tie_breaker == tie_breaker) lookup.after = position;
-  }));
-  if (stored_count == 0) return OkStatus();
-  if (!lookup.after) return context.refusal = MakeForeignCursorError();
+  ASSIGN_OR_RETURN(const std::vector<TimelinePosition> positions, ListPositions(lookup, context));
+  if (positions.empty()) return OkStatus();
+  std::vector<Fingerprint> retracted_ties;
+  if (const ErasureSet* const erasures = FindErasureSet(lookup.parts)) {
+    retracted_ties = erasures->ListRetractions(lookup.shipment_id, lookup.time_range.first);
+  }
+  const auto own_position =
+      std::ranges::find(positions, tie_breaker, &TimelinePosition::tie_breaker);
+  const bool is_stored = own_position != positions.end();
+  if (!is_stored && std::ranges::count(retracted_ties, tie_breaker) == 0) {
+    return context.refusal = MakeForeignCursorError();
+  }
   // Only the count shows whether a finalize or a restore has moved a row across the cursor.
-  if (tie.tie_count() == 0 && stored_count > 1) {
-    return context.refusal = MakeError(
-               StatusCode::kInvalidArgument,
-               "the cursor has no tie count, and {} events have its shipment_id and event_time; "
-               "use format e2 with a tie count, or 32 zeros as the tie breaker and drop the lines "
-               "that were received already",
-               stored_count);
+  if (tie.tie_count() == 0 && (positions.size() > 1 || !is_stored)) {
+    return context.refusal = MakeAmbiguousCursorError("the cursor has no tie count");
   }
 
-  RETURN_IF_ERROR(VisitPositions(lookup, context, [&](const TimelinePosition& position) {
-    lookup.after_ties.count += position <= *lookup.after;
-  }));
-  if (tie.tie_count() == 0 || tie.tie_count() == lookup.after_ties.count) return OkStatus();
-  return context.refusal = MakeForeignCursorError();
+  // The number of stored ties that were exported. Each retracted one may have been exported too.
+  const uint64_t exported_count = std::max<uint64_t>(tie.tie_count(), 1);
+  Range<uint64_t> counts{exported_count - std::min(exported_count, retracted_ties.size()),
+                         std::min(exported_count - !is_stored, positions.size())};
+  if (is_stored) {
+    const uint64_t count = own_position - positions.begin() + 1;
+    counts = counts.Intersect({count, count});
+  }
+  if (counts.IsEmpty()) return context.refusal = MakeForeignCursorError();
+  if (counts.first != counts.last) {
+    return context.refusal = MakeAmbiguousCursorError("several ties of the cursor were retracted");
+  }
+  lookup.after_ties.count = counts.first;
+  if (counts.first > 0) lookup.after = positions[counts.first - 1];
+  return OkStatus();
 }
 
 // Reads only the ties of row that follow after_tie.

@@ -13,6 +13,7 @@ class TimelineCollector {
       : order_{lookup.is_descending},
         after_(lookup.after),
         tie_detector_(lookup.is_descending, lookup.after_ties),
+        erasures_(FindErasureSet(lookup.parts)),
         max_row_count_(max_row_count),
         time_range_(lookup.time_range) {
     heap_.clear();
@@ -38,7 +39,8 @@ class TimelineCollector {
                            key.tie_breaker == after_->tie_breaker &&
                            key.order_version != after_->order_version;
     if (after_ && !order_(*after_, key)) {
-      if (key.time_us == after_->time_us) tie_detector_.AddSkippedTie(row, row.stamp.order_version);
+      if (key.time_us == after_->time_us)
+        tie_detector_.AddSkippedTie(row, row.stamp.order_version, erasures_);
       return true;
     }
     if (bound_ && !order_(key, *bound_)) return key.time_us == bound_->time_us;
@@ -129,6 +131,7 @@ class TimelineCollector {
   Order order_;
   std::optional<TimelinePosition> after_;
   TieCrossingDetector tie_detector_;
+  const ErasureSet* erasures_;
   size_t max_row_count_;
   TimeRange time_range_;
   ScratchLease<Storage> storage_;
@@ -153,14 +156,15 @@ Status CollectRows(ShipmentLookup& lookup, ReadContext& context, TimelineCollect
     return lookup.is_descending ? left_times.last > right_times.last
                                 : left_times.first < right_times.first;
   });
-  for (const auto& [part, visible_range] : lookup.parts) {
+  for (const VisiblePart& visible : lookup.parts) {
+    const Part* const part = visible.part.get();
     const ShipmentScan scan{lookup.shipment_id, lookup.hash, collector.GetTimeRange(),
                             lookup.is_descending};
-    if (!visible_range.Contains(lookup.hash)) continue;
+    if (!visible.visible_range.Contains(lookup.hash)) continue;
     if (!part->GetInfo().time_range.Overlaps(scan.time_range)) continue;
     if (!context.ChargePart()) return MakeWouldBlockError();
 
-    Status status = part->ScanShipment(scan, context.GetMode(), [&](const StampedRow& row) {
+    Status status = visible.ScanShipment(scan, context.GetMode(), [&](const StampedRow& row) {
       return context.ChargeRow(row.GetBytes().size()) && collector.OfferRow(row) &&
              collector.GetByteCount() <= context.max_result_bytes;
     });

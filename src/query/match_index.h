@@ -54,6 +54,7 @@ class MatchIndexCache {
     HashRange hash_range;
     Fingerprint filter;
     bool is_descending = false;
+    uint64_t erasure_version = 0;  // Of the erasures that were applied to the part's rows.
     auto operator<=>(const Key&) const = default;
   };
 

@@ -13,6 +13,7 @@ constexpr Duration kMaxSliceDuration = 20ms;
 void QueryExecution::StartScan(const VisiblePart& part, ScanRanges ranges, ColumnVisitor& visitor) {
   ranges.hash_range = ranges.hash_range.Intersect(input_.hash_range).Intersect(part.visible_range);
   ranges.time_range = ranges.time_range.Intersect(input_.time_range);
+  ranges.erasures = part.erasures;
   scanner_ = ColumnScanner::Create(*part.part, ranges);
   visitor_ = &visitor;
   scanned_part_ = part.part->GetInfo().id;

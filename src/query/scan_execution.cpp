@@ -79,7 +79,8 @@ ScanPosition ScanExecution::GetLastPosition(const VisiblePart& part) const {
 
 MatchIndexCache::Key ScanExecution::MakeCacheKey(const VisiblePart& part) {
   return {part.part->GetInfo().checksum, part.visible_range.Intersect(GetInput().hash_range),
-          filter_fingerprint_, order_.is_descending};
+          filter_fingerprint_, order_.is_descending,
+          part.erasures ? part.erasures.set->GetVersion() : 0};
 }
 
 // In this order the page fills early, and its last position then excludes the other parts.
@@ -183,7 +184,7 @@ void ScanExecution::AddBatch(ColumnBatch& batch, RowSelection& rows) {
   if (phase_ == Phase::kReadingRows) {
     batch.VisitRows(rows, [this](const StampedRow& row) {
       if (order_.GetPosition(row.GetTime(), row.GetHash()) <= page_positions_.GetLast()) {
-        page_.OfferRow(row, row.stamp.order_version);
+        page_.OfferRow(row, row.stamp.order_version, FindErasureSet(GetInput().parts));
       }
     });
     return;

@@ -1,8 +1,39 @@
 #include "query/scan_order.h"
 
+#include <span>
 #include <utility>
 
 namespace waybill {
+namespace {
+
+// Beyond this many retractions of one shipment and time, only the counts are compared.
+constexpr size_t kMaxSubsetSearchSize = 16;
+
+// Whether count of ties have the digest of CursorTies.
+bool HasSubset(std::span<const Fingerprint> ties, uint64_t count, uint64_t digest) {
+  if (count == 0 || count > ties.size()) return count == 0 && digest == 0;
+  return ties.size() > kMaxSubsetSearchSize || HasSubset(ties.subspan(1), count, digest) ||
+         HasSubset(ties.subspan(1), count - 1, digest - ties.front().low);
+}
+
+}  // namespace
+
+void TieCrossingDetector::AddSkippedTie(RowView row, uint64_t order_version,
+                                        const ErasureSet* erasures) {
+  if (int64_t(order_version) > returned_.max_order_version.value_or(INT64_MAX)) return;
+  skipped_.AddRow(row);
+  if (skipped_.count == 1 && erasures != nullptr) {
+    retracted_ties_ = erasures->ListRetractions(row.GetShipmentId(), row.GetTime());
+  }
+}
+
+bool TieCrossingDetector::HasCrossedTie() const {
+  if (returned_.count == 0 || skipped_.count == 0) return false;
+  // Without a digest: a restore only lowers order versions, so an ascending page skips more.
+  if (!returned_.max_order_version) return !is_descending_ && skipped_.count > returned_.count;
+  return !HasSubset(retracted_ties_, returned_.count - skipped_.count,
+                    returned_.digest - skipped_.digest);
+}
 
 ScanKey FromProto(const proto::ScanKey& key) {
   return {{key.time(), key.hash()},
@@ -35,13 +66,14 @@ RowPage::RowPage(const proto::ScanRequest& request)
   if (request.has_before()) end_key_ = FromProto(request.before());
 }
 
-void RowPage::OfferRow(RowView row, uint64_t order_version) {
+void RowPage::OfferRow(RowView row, uint64_t order_version, const ErasureSet* erasures) {
   const ScanKey key = order_.ComputeKey(row, order_version);
   has_foreign_cursor_ |= after_key_ && key.position == after_key_->position &&
                          key.tie_breaker == after_key_->tie_breaker &&
                          key.order_version != after_key_->order_version;
   if (after_key_ && key <= *after_key_) {
-    if (key.position == after_key_->position) tie_detector_.AddSkippedTie(row, order_version);
+    if (key.position == after_key_->position)
+      tie_detector_.AddSkippedTie(row, order_version, erasures);
     return;
   }
   if (end_key_ && key >= *end_key_) return;

@@ -9,6 +9,7 @@
 
 #include "common/ids.h"
 #include "common/range.h"
+#include "part/erasure_set.h"
 #include "part/row_stamp.h"
 #include "proto/query.pb.h"
 
@@ -81,29 +82,23 @@ struct CursorTies {
   uint64_t digest = 0;
 };
 
-// Detects that a restore has moved a tie across a cursor. A restore only lowers order versions, so
-// an ascending page then skips more ties than were returned. A descending page also skips new ties,
-// so it compares those up to max_order_version, by a digest because a restore also inserts rows.
+// Detects that a restore has moved a tie across a cursor. The ties that a page skips must be those
+// that were returned, apart from retracted ones, and from new ones that a descending page skips.
 class TieCrossingDetector {
  public:
   TieCrossingDetector(bool is_descending, const CursorTies& returned)
       : is_descending_(is_descending), returned_(returned) {}
 
-  void AddSkippedTie(RowView row, uint64_t order_version) {
-    if (int64_t(order_version) > returned_.max_order_version.value_or(INT64_MAX)) return;
-    skipped_.AddRow(row);
-  }
-  bool HasCrossedTie() const {
-    if (returned_.count == 0 || skipped_.count == 0) return false;
-    if (!is_descending_) return skipped_.count > returned_.count;
-    return returned_.max_order_version && skipped_.digest != returned_.digest;
-  }
+  // erasures may be null.
+  void AddSkippedTie(RowView row, uint64_t order_version, const ErasureSet* erasures = nullptr);
+  bool HasCrossedTie() const;
   const CursorTies& GetReturnedTies() const { return returned_; }
 
  private:
   bool is_descending_;
   CursorTies returned_;
   CursorTies skipped_;
+  std::vector<Fingerprint> retracted_ties_;
 };
 
 // Keeps the first of the rows that are offered to it, without a gap, within a count and a size.
@@ -112,7 +107,8 @@ class RowPage {
   // Takes the order, the bounds and the limits from request.
   explicit RowPage(const proto::ScanRequest& request);
 
-  void OfferRow(RowView row, uint64_t order_version);
+  // erasures, unless it is null, has the retractions of the row's shard.
+  void OfferRow(RowView row, uint64_t order_version, const ErasureSet* erasures = nullptr);
   // Excludes every row after key, because one of them is known to exceed a limit.
   void TruncateAfter(const ScanKey& key);
   // Appends the rows and their order versions to response, and frees them.

@@ -21,7 +21,8 @@ class SnapshotProvider {
   // Pins the parts of the newest known manifest version that overlap both ranges. Calls with no
   // suspension between them see the same version. Fails with kUnavailable if a part is missing.
   // First narrows time_range to that version's cutoff: the parts may still hold expired rows, so
-  // the caller must filter by the narrowed range, which may be empty.
+  // the caller must filter by the narrowed range, which may be empty. It also excludes the rows
+  // that are erasures. The caller must apply VisiblePart::erasures.
   virtual StatusOr<std::vector<VisiblePart>> SelectParts(HashRange hash_range,
                                                          TimeRange& time_range) = 0;
   // As SelectParts, but may omit parts that have no row with this shipment hash.

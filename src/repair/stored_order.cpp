@@ -32,7 +32,7 @@ StatusOr<proto::CompareOrderResponse> CompareParts(const RowBatch& batch,
   std::vector<uint64_t> digests;
   for (const RowView row : rows) digests.push_back(row.ComputeDigest());
   proto::CompareOrderResponse response;
-  for (const auto& [part, visible_range] : parts) {
+  for (const auto& [part, visible_range, erasures] : parts) {
     std::vector<uint32_t> indexes;
     std::vector<RowStamp> stamps;
     const Status status = part->FindRows(rows, digests, ReadMode::kBlocking, indexes, &stamps);
@@ -64,7 +64,7 @@ StatusOr<proto::ListTiesResponse> ListTiesInParts(const RowBatch& batch,
   // This search is far cheaper than a scan for each row, and settles most rows of a repeated
   // restore.
   std::vector<bool> is_settled(rows.size());
-  for (const auto& [part, visible_range] : parts) {
+  for (const auto& [part, visible_range, erasures] : parts) {
     std::vector<uint32_t> indexes;
     std::vector<RowStamp> stamps;
     RETURN_IF_ERROR(part->FindRows(rows, digests, ReadMode::kBlocking, indexes, &stamps));

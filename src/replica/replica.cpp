@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "manifest/pending_parts.h"
+#include "replica/erasure_loader.h"
+
 namespace waybill {
 namespace {
 
@@ -59,6 +62,7 @@ void Replica::Start() {
   peers_.Start();
   writer_.Start();
   merger_.Start();
+  state_.Spawn(LoadErasureRuns(context_, state_, reconciler_));
   is_started_ = true;
 }
 
@@ -175,12 +179,25 @@ Status Replica::MakeUnconfirmedError() const {
                    state_.GetShardId(), state_.ListUndecidedParts().size());
 }
 
-void Replica::ExcludeExpiredTimes(TimeRange& time_range) const {
-  time_range.first = std::max(time_range.first, state_.GetCutoff());
+StatusOr<proto::LogPosition> Replica::FindTokenPosition() const {
+  auto position = context_.log_history.FindTokenPosition(state_.GetVersion(), state_.GetPosition());
+  if (position) return *std::move(position);
+  return MakeError(StatusCode::kUnavailable, "shard {} has no log position for version {:#x} yet",
+                   state_.GetShardId(), state_.GetVersion());
 }
 
-StatusOr<std::vector<VisiblePart>> Replica::PinParts(const PartIndex::PartList& parts) const {
+TimeRange Replica::GetVisibleTimes() const { return {state_.GetCutoff(), kLastEventTime}; }
+
+StatusOr<std::vector<VisiblePart>> Replica::PinParts(const PartIndex::PartList& parts,
+                                                     HashRange hash_range,
+                                                     TimeRange time_range) const {
   RETURN_IF_ERROR(state_.CheckServing());
+  for (const TimeRange times : {time_range, TimeRange{kErasureTime, kErasureTime}}) {
+    RETURN_IF_ERROR(CheckNoPendingPart(state_.GetManifest(), hash_range, times));
+  }
+  ASSIGN_OR_RETURN(std::shared_ptr<const ErasureSet> erasures, state_.GetErasures(hash_range));
+  // One probe spares most lookups all others.
+  if (erasures != nullptr && !erasures->MayCover(hash_range, {})) erasures = nullptr;
   std::vector<VisiblePart> pinned_parts;
   pinned_parts.reserve(parts.size());
   for (const LivePart* part : parts) {
@@ -188,7 +205,7 @@ StatusOr<std::vector<VisiblePart>> Replica::PinParts(const PartIndex::PartList& 
       return MakeError(StatusCode::kUnavailable, "part {} of shard {} is missing",
                        part->entry.part.id, state_.GetShardId());
     }
-    pinned_parts.push_back(part->Pin());
+    pinned_parts.push_back(part->Pin(erasures));
   }
   return pinned_parts;
 }

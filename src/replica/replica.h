@@ -25,6 +25,7 @@ class Replica {
   Task<> HandOverRoles();
 
   ShardState& GetState() { return state_; }
+  const ShardState& GetState() const { return state_; }
   Merger& GetMerger() { return merger_; }
   Scrubber& GetScrubber() { return reconciler_.GetScrubber(); }
   WriteReceipts& GetReceipts() { return writer_.GetCommitter().GetReceipts(); }
@@ -33,10 +34,15 @@ class Replica {
 
   // As in SnapshotProvider.
   Task<Status> WaitUntilFresh(const proto::ReadOptions& options);
-  void ExcludeExpiredTimes(TimeRange& time_range) const;
+  // A log record at which the shard has its present version.
+  StatusOr<proto::LogPosition> FindTokenPosition() const;
+  // Excludes the expired rows, and those that are erasures.
+  TimeRange GetVisibleTimes() const;
   const SearchIndex& GetSearchIndex() const { return state_.GetIndex().GetSearchIndex(); }
-  // Fails unless the replica is serving and stores every part.
-  StatusOr<std::vector<VisiblePart>> PinParts(const PartIndex::PartList& parts) const;
+  // Pins parts, with their erasures, for a read of both ranges. Fails unless the replica is
+  // serving, and has every part and erasure that the read needs.
+  StatusOr<std::vector<VisiblePart>> PinParts(const PartIndex::PartList& parts,
+                                              HashRange hash_range, TimeRange time_range) const;
   void ReportReadError(PartId id, const Status& error) { reconciler_.ReportReadError(id, error); }
 
   Task<StatusOr<proto::WriteResponse>> HandleWrite(proto::WriteRequest request) {

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "manifest/pending_parts.h"
-
 namespace waybill {
 namespace {
 
@@ -171,17 +169,17 @@ Task<Status> ReplicaSet::WaitUntilFresh(HashRange hash_range, const proto::ReadO
 StatusOr<std::vector<VisiblePart>> ReplicaSet::SelectParts(HashRange hash_range,
                                                            TimeRange& time_range) {
   ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica(hash_range));
-  replica->ExcludeExpiredTimes(time_range);
-  RETURN_IF_ERROR(CheckNoPendingPart(replica->GetState().GetManifest(), hash_range, time_range));
-  return replica->PinParts(replica->GetSearchIndex().SelectByRanges(hash_range, time_range));
+  time_range = time_range.Intersect(replica->GetVisibleTimes());
+  return replica->PinParts(replica->GetSearchIndex().SelectByRanges(hash_range, time_range),
+                           hash_range, time_range);
 }
 
 StatusOr<std::vector<VisiblePart>> ReplicaSet::SelectShipmentParts(uint64_t hash,
                                                                    TimeRange& time_range) {
   ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica({hash, hash}));
-  replica->ExcludeExpiredTimes(time_range);
-  RETURN_IF_ERROR(CheckNoPendingPart(replica->GetState().GetManifest(), {hash, hash}, time_range));
-  return replica->PinParts(replica->GetSearchIndex().SelectByShipment(hash, time_range));
+  time_range = time_range.Intersect(replica->GetVisibleTimes());
+  return replica->PinParts(replica->GetSearchIndex().SelectByShipment(hash, time_range),
+                           {hash, hash}, time_range);
 }
 
 StatusOr<LogIndex> ReplicaSet::GetManifestVersion(HashRange hash_range) const {

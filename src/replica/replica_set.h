@@ -62,10 +62,11 @@ class ReplicaSet : public SnapshotProvider {
 
   // Holding the result delays the disposal of a retired replica.
   StatusOr<std::shared_ptr<Replica>> FindReplica(ShardId shard_id) const;
+  StatusOr<std::shared_ptr<Replica>> FindReplica(HashRange hash_range) const;
+  // Fails while the node is starting or stopping.
+  Status CheckServing() const;
 
  private:
-  Status CheckServing() const;
-  StatusOr<std::shared_ptr<Replica>> FindReplica(HashRange hash_range) const;
   // Briefly waits for a topology that is known to exist.
   Task<> WaitForTopology(LogIndex version);
 

@@ -7,6 +7,7 @@
 #include "coordinator_client/reconnecting_call.h"
 #include "health/stop_check.h"
 #include "manifest/topology.h"
+#include "router/change_reader.h"
 #include "router/offset_recorder.h"
 #include "router/query_router.h"
 #include "router/replica_reader.h"
@@ -49,6 +50,7 @@ class Router {
   Task<StatusOr<std::string>> ReadLatestRows(proto::LatestRequest request);
   // The node's wall time, corrected by the other nodes' clocks.
   ClusterClock& GetClusterClock() const { return coordinators_.GetClusterClock(); }
+  ChangeReader& GetChangeReader() { return changes_; }
   QueryRouter& GetQueryRouter() { return queries_; }
   ZoneVerifier& GetZoneVerifier() { return zone_verifier_; }
   OffsetRecorder& GetOffsetRecorder() { return offset_recorder_; }
@@ -119,6 +121,7 @@ class Router {
   WriteRouter writer_;
   ReplicaReader reader_;
   QueryRouter queries_;
+  ChangeReader changes_{clock_, topology_, reader_};
   ZoneVerifier zone_verifier_;
   OffsetRecorder offset_recorder_;
   Budget latest_budget_;  // For the rows of the latest requests that still wait for a reply.

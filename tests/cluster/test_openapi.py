@@ -186,6 +186,7 @@ def call_event_routes(client):
     client.call("POST /v1/events", invalid_event, expected_status_code=400)
     assert client.call("GET /v1/shipments/{id}/events", None, "S1", limit=2, token=token)["events"]
     assert client.call("GET /v1/routing")["ranges"]
+    assert client.call("GET /v1/changes", start="oldest", wait_ms=5000)["changes"]
     client.call("POST /v1/shipments/latest", {"shipment_ids": ["S1", "S2"], "token": token})
     assert client.call("POST /v1/query", {"where": {"city": ["Oslo"]}, "limit": 1, "token": token})[
         "next_cursor"

@@ -5,6 +5,7 @@
 
 #include "common/log.h"
 #include "manifest/retention.h"
+#include "part/erased_rows.h"
 #include "part/part_merger.h"
 #include "runtime/backoff.h"
 
@@ -58,7 +59,38 @@ Status CheckStamps(std::span<const VisiblePart> inputs, std::span<const VisibleP
   return absl::FailedPreconditionError("the outputs do not have the row versions of the inputs");
 }
 
+// Clears the erasures of each input of which they cover no row, so that its merge costs no more.
+StatusOr<ErasedRows> SumErasedRows(std::span<VisiblePart> inputs, int64_t cutoff_us,
+                                   PartId& failed_part) {
+  ErasedRows sum;
+  for (VisiblePart& input : inputs) {
+    const StatusOr<ErasedRows> erased = SummarizeErasedRows(input, cutoff_us);
+    if (!erased.ok()) {
+      failed_part = input.part->GetInfo().id;
+      return erased.status();
+    }
+    if (erased->summary.row_count == 0) input.erasures = {};
+    sum.summary += erased->summary;
+    sum.stamp_digest += erased->stamp_digest;
+  }
+  return sum;
+}
+
 }  // namespace
+
+PartErasures Merger::Merge::SelectErasures(const std::shared_ptr<const ErasureSet>& erasures,
+                                           const ManifestEntry& input) const {
+  if (!erasure_version) return {};
+  return {erasures,
+          {input.erasure_version + 1, *erasure_version},
+          HasErasureRows(input.part) ? cutoff_us : kNoCutoff};
+}
+
+uint64_t Merger::Merge::GetOutputErasureVersion() const {
+  const uint64_t input_version =
+      std::ranges::min(inputs, {}, &ManifestEntry::erasure_version).erasure_version;
+  return std::max(input_version, erasure_version.value_or(0));
+}
 
 bool Merger::Merge::HasOnlyInsertParts() const {
   return std::ranges::all_of(inputs, [](const ManifestEntry& input) { return input.level == 0; });
@@ -80,6 +112,7 @@ void Merger::Start() {
        {MergeClass::kInsert, MergeClass::kInsert, MergeClass::kSmall, MergeClass::kLarge}) {
     tasks_.Spawn(RunMerges(merge_class));
   }
+  tasks_.Spawn(RunPacedPurges());
 }
 
 // The writer's CPU and disk are the ones that acknowledgements wait for, so it comes last among the
@@ -160,10 +193,14 @@ Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs
   CO_ASSIGN_OR_RETURN(auto reservation,
                       context_.store.GetDiskSpace().ReserveBytes(SumPartBytes(inputs)));
   Merge merge{.cutoff_us = state_.GetCutoff()};
+  // While some are missing, the erasures are left to a later merge.
+  const auto erasures = state_.GetErasures(state_.GetHashRange()).value_or(nullptr);
+  if (erasures != nullptr) merge.erasure_version = erasures->GetVersion();
   std::vector<VisiblePart> pinned_inputs;
   for (const LivePart* input : inputs) {
     merge.inputs.push_back(input->entry);
-    pinned_inputs.push_back(input->Pin());
+    pinned_inputs.emplace_back(input->Pin()).erasures =
+        merge.SelectErasures(erasures, input->entry);
     busy_parts_.insert(input->entry.part.id);
   }
   std::optional<TaskScope> monitor;
@@ -199,7 +236,7 @@ Task<Status> Merger::WriteOutputs(MergeClass merge_class, std::vector<VisiblePar
                                                 ? std::numeric_limits<uint64_t>::max()
                                                 : policy.min_day_row_count,
                        .cutoff_us = merge.cutoff_us};
-  auto [outputs, failed_part, digest_change] = co_await RunOnWorker(
+  auto [outputs, failed_part, digest_change, erased_rows] = co_await RunOnWorker(
       context_.runtime.workers,
       SelectLane(merge_class == MergeClass::kInsert, state_.GetIndex(), context_.options),
       [inputs = std::move(inputs), changes = std::move(changes), options,
@@ -220,15 +257,18 @@ Task<Status> Merger::WriteOutputs(MergeClass merge_class, std::vector<VisiblePar
           };
         }
         PartId unreadable_input;
-        auto result = MergeParts(inputs, options, unreadable_input);
+        const auto erased = SumErasedRows(inputs, options.cutoff_us, unreadable_input);
+        auto result = erased.ok() ? MergeParts(inputs, options, unreadable_input) : erased.status();
         if (!result.ok()) {
           for (const PartId id : created_ids) staging.DiscardFile(id);
         }
-        return std::tuple(std::move(result), unreadable_input, change_sum);
+        return std::tuple(std::move(result), unreadable_input, change_sum,
+                          erased.value_or(ErasedRows()).summary);
       });
   if (!outputs.ok()) reconciler_.ReportReadError(failed_part, outputs.status());
   CO_ASSIGN_OR_RETURN(merge.outputs, std::move(outputs));
   merge.stamp_digest_change = digest_change;
+  merge.erased_rows = erased_rows;
   co_return OkStatus();
 }
 
@@ -236,6 +276,7 @@ Task<Status> Merger::CommitMerge(const Merge& merge, Duration write_time) {
   proto::AdoptMergeRequest request;
   WriteCutoff(merge.cutoff_us, request);
   request.set_stamp_digest_change(merge.stamp_digest_change);
+  if (merge.erasure_version) request.set_erasure_version(*merge.erasure_version);
   uint64_t byte_count = 0;
   for (const ManifestEntry& input : merge.inputs) ToProto(input, request.add_inputs());
   for (const PartInfo& output : merge.outputs) {
@@ -288,6 +329,11 @@ Task<Status> Merger::CommitMerge(const Merge& merge, Duration write_time) {
   WriteCutoff(merge.cutoff_us, commit);
   commit.mutable_inputs()->Swap(request.mutable_inputs());
   commit.mutable_added()->Swap(request.mutable_outputs());
+  const uint64_t erasure_version = merge.GetOutputErasureVersion();
+  for (proto::ManifestEntry& output : *commit.mutable_added())
+    output.set_erasure_version(erasure_version);
+  commit.set_erased_row_count(merge.erased_rows.row_count);
+  commit.set_erased_row_digest(merge.erased_rows.row_digest);
   poll.FillHolders(commit);
   while (true) {
     const auto outcome = co_await session_.SendCommit(state_, commit);
@@ -328,6 +374,7 @@ Task<Status> Merger::AdoptMerge(proto::AdoptMergeRequest request) {
               .stamp_digest_change = request.stamp_digest_change()};
   for (const auto& input : request.inputs()) merge.inputs.push_back(FromProto(input));
   for (const auto& output : request.outputs()) merge.outputs.push_back(FromProto(output).part);
+  if (request.has_erasure_version()) merge.erasure_version = request.erasure_version();
   if (merge.inputs.empty()) co_return absl::InvalidArgumentError("the merge has no inputs");
   co_await state_.GetChangeSignal().WaitUntil(
       context_.runtime.clock, context_.GetTime() + 500ms,
@@ -346,6 +393,9 @@ Task<Status> Merger::AdoptMerge(proto::AdoptMergeRequest request) {
   CO_RETURN_IF_ERROR(co_await FetchOutputs(merge));
   if (!request.should_check_rows()) {
     co_return MakeError(StatusCode::kUnavailable, "the rows were not checked");
+  }
+  if (merge.erasure_version && state_.GetVersion() < request.state().update().version()) {
+    co_return MakeError(StatusCode::kUnavailable, "the replica may lack erasures of the merge");
   }
   Status status = co_await CheckOutputRows(merge);
   if (IsDamage(status) && co_await QuarantineDamagedCopies(merge)) {
@@ -391,7 +441,7 @@ Task<bool> Merger::QuarantineDamagedCopies(const Merge& merge) {
     if (co_await scrubber.CheckSuspectPart(output.id)) is_damaged = true;
   }
   for (const ManifestEntry& input : merge.inputs) {
-    const bool is_read = !input.KeepsAllRows(merge.cutoff_us);
+    const bool is_read = merge.erasure_version || !input.KeepsAllRows(merge.cutoff_us);
     if (is_read && co_await scrubber.CheckSuspectPart(input.part.id)) is_damaged = true;
   }
   co_return is_damaged;
@@ -414,10 +464,15 @@ Task<Status> Merger::CheckOutputRows(const Merge& merge) {
   std::vector<VisiblePart> narrowed_inputs;
   std::vector<VisiblePart> inputs;
   std::vector<VisiblePart> outputs;
+  std::shared_ptr<const ErasureSet> erasures;
+  if (merge.erasure_version) {
+    CO_ASSIGN_OR_RETURN(erasures, state_.GetErasures(state_.GetHashRange()));
+  }
   for (const ManifestEntry& input : merge.inputs) {
     const auto stored = state_.FindStoredPart(input.part.id);
-    inputs.push_back({stored ? stored->part : nullptr, input.visible_range});
-    if (input.KeepsAllRows(merge.cutoff_us)) {
+    inputs.push_back({stored ? stored->part : nullptr, input.visible_range,
+                      merge.SelectErasures(erasures, input)});
+    if (input.KeepsAllRows(merge.cutoff_us) && (stored || !inputs.back().erasures)) {
       expected += {input.part.row_count, input.part.row_digest};
     } else if (stored) {
       narrowed_inputs.push_back(inputs.back());
@@ -440,6 +495,10 @@ Task<Status> Merger::CheckOutputRows(const Merge& merge) {
                            input.part->SummarizeRows(input.visible_range, cutoff_us));
           expected += summary;
         }
+        PartId failed_part;
+        ASSIGN_OR_RETURN(const ErasedRows erased, SumErasedRows(inputs, cutoff_us, failed_part));
+        expected += {-erased.summary.row_count, -erased.summary.row_digest};
+        digest_change -= erased.stamp_digest;
         RowSummary actual;
         for (const auto& output : outputs) {
           RETURN_IF_ERROR(output.part->VerifyRows());

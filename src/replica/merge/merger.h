@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -26,6 +28,11 @@ class Merger {
   // of them in its time limit. The manifest must be current.
   Task<StatusOr<bool>> LowerOrder(std::shared_ptr<const OrderChanges> changes);
 
+  // Checks the live parts for rows that the erasures up to erasure_version cover, and rewrites
+  // those with any if this replica is the merger. Resolves to the number of parts that may still
+  // have one.
+  Task<StatusOr<size_t>> PurgeErasedRows(uint64_t erasure_version);
+
   uint64_t ComputeBacklogBytes() {
     return planner_.ComputeBacklogBytes(state_.GetIndex(), context_.GetTime());
   }
@@ -33,12 +40,35 @@ class Merger {
  private:
   struct Merge {
     std::vector<ManifestEntry> inputs;
-    std::vector<PartInfo> outputs;     // Empty if no row of the inputs is visible.
-    int64_t cutoff_us = kNoCutoff;     // The outputs omit the rows below it.
-    uint64_t stamp_digest_change = 0;  // As in proto::AdoptMergeRequest.
+    std::vector<PartInfo> outputs;            // Empty if no row of the inputs is visible.
+    int64_t cutoff_us = kNoCutoff;            // The outputs omit the rows below it.
+    uint64_t stamp_digest_change = 0;         // As in proto::AdoptMergeRequest.
+    std::optional<uint64_t> erasure_version;  // As in proto::AdoptMergeRequest.
+    RowSummary erased_rows;                   // Known only to the replica that merges.
 
     bool HasOnlyInsertParts() const;
+    // Those of erasures, which may be null, that the merge applies to input.
+    PartErasures SelectErasures(const std::shared_ptr<const ErasureSet>& erasures,
+                                const ManifestEntry& input) const;
+    // For the entries of the outputs.
+    uint64_t GetOutputErasureVersion() const;
   };
+
+  // What this process has found out about the erased rows of a live part.
+  struct PurgeState {
+    uint64_t clean_version = 0;  // As ManifestEntry::erasure_version.
+    bool is_dirty = false;
+  };
+
+  // A merge must run to its end, even if the request for it is cancelled.
+  template <typename Result>
+  Task<Result> RunToCompletion(Task<Result> task) {
+    Future<Result> result;
+    tasks_.Spawn([](Task<Result> inner_task, Future<Result> future) -> Task<> {
+      future.SetValue(co_await std::move(inner_task));
+    }(std::move(task), result));
+    co_return co_await result.TakeValue();
+  }
 
   // A lower rank is preferred, for merging and for checking rows.
   std::pair<proto::Health, bool> GetRank(NodeId node_id, NodeId writer) const;
@@ -48,7 +78,7 @@ class Merger {
   // A retryable error says nothing about the inputs.
   Task<Status> RunMerge(MergeClass merge_class, PartIndex::PartList inputs,
                         std::shared_ptr<const OrderChanges> changes = nullptr);
-  // Sets the outputs of merge, and its stamp_digest_change. changes may be null.
+  // Sets the outputs of merge, and its stamp_digest_change and erased_rows. changes may be null.
   Task<Status> WriteOutputs(MergeClass merge_class, std::vector<VisiblePart> inputs,
                             std::shared_ptr<const OrderChanges> changes, Merge& merge);
   // Returns only when the outcome is known.
@@ -68,7 +98,14 @@ class Merger {
   Task<Status> CheckOutputRows(const Merge& merge);
   Task<StatusOr<bool>> RewriteParts(std::shared_ptr<const OrderChanges> changes);
   // Resolves to whether changes affect the part. If so, it has tried to rewrite it.
-  Task<StatusOr<bool>> RewritePart(PartId id, std::shared_ptr<const OrderChanges> changes);
+  Task<StatusOr<bool>> LowerOrderInPart(PartId id, std::shared_ptr<const OrderChanges> changes);
+  // Merges the part by itself, unless another merge takes it first. changes may be null.
+  Task<Status> RewritePart(PartId id, std::shared_ptr<const OrderChanges> changes);
+  // Null if the part is not live. Fails if it is missing.
+  StatusOr<const LivePart*> FindStoredPart(PartId id) const;
+  Task<> RunPacedPurges();
+  Task<StatusOr<size_t>> PurgeParts(uint64_t erasure_version, bool is_paced);
+  Task<Status> PurgePart(PartId id, uint64_t erasure_version, bool is_paced);
 
   NodeContext& context_;
   ShardState& state_;
@@ -80,6 +117,7 @@ class Merger {
   MergePlanner planner_;
   MergeFailures failures_;
   std::set<PartId> busy_parts_;
+  std::map<PartId, PurgeState> purge_states_;
   PartId oldest_insert_part_;
   TimePoint oldest_insert_change_time_;
   TaskScope tasks_;

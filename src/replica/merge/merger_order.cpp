@@ -10,17 +10,10 @@ namespace {
 constexpr Duration kRewriteDuration = 10s;
 constexpr Duration kBusyPartPollInterval = 20ms;
 
-Task<> StoreResult(Task<StatusOr<bool>> task, Future<StatusOr<bool>> result) {
-  result.SetValue(co_await std::move(task));
-}
-
 }  // namespace
 
-// A merge must run to its end, even if the request is cancelled.
 Task<StatusOr<bool>> Merger::LowerOrder(std::shared_ptr<const OrderChanges> changes) {
-  Future<StatusOr<bool>> result;
-  tasks_.Spawn(StoreResult(RewriteParts(std::move(changes)), result));
-  co_return co_await result.TakeValue();
+  return RunToCompletion(RewriteParts(std::move(changes)));
 }
 
 Task<StatusOr<bool>> Merger::RewriteParts(std::shared_ptr<const OrderChanges> changes) {
@@ -42,7 +35,7 @@ Task<StatusOr<bool>> Merger::RewriteParts(std::shared_ptr<const OrderChanges> ch
     }
     if (ids.empty()) co_return true;
     for (const PartId id : ids) {
-      CO_ASSIGN_OR_RETURN(const bool is_affected, co_await RewritePart(id, changes));
+      CO_ASSIGN_OR_RETURN(const bool is_affected, co_await LowerOrderInPart(id, changes));
       if (!is_affected) {
         checked_ids.insert(id);
       } else if (context_.GetTime() >= deadline) {
@@ -52,15 +45,17 @@ Task<StatusOr<bool>> Merger::RewriteParts(std::shared_ptr<const OrderChanges> ch
   }
 }
 
-Task<StatusOr<bool>> Merger::RewritePart(PartId id, std::shared_ptr<const OrderChanges> changes) {
-  const auto find_stored_part = [&]() -> StatusOr<const LivePart*> {
-    RETURN_IF_ERROR(state_.CheckServing());
-    const LivePart* const part = state_.GetIndex().FindPart(id);
-    if (part == nullptr || part->stored) return part;
-    return MakeError(StatusCode::kUnavailable, "part {} of shard {} is missing", id,
-                     state_.GetShardId());
-  };
-  CO_ASSIGN_OR_RETURN(const LivePart* part, find_stored_part());
+StatusOr<const LivePart*> Merger::FindStoredPart(PartId id) const {
+  RETURN_IF_ERROR(state_.CheckServing());
+  const LivePart* const part = state_.GetIndex().FindPart(id);
+  if (part == nullptr || part->stored) return part;
+  return MakeError(StatusCode::kUnavailable, "part {} of shard {} is missing", id,
+                   state_.GetShardId());
+}
+
+Task<StatusOr<bool>> Merger::LowerOrderInPart(PartId id,
+                                              std::shared_ptr<const OrderChanges> changes) {
+  CO_ASSIGN_OR_RETURN(const LivePart* const part, FindStoredPart(id));
   if (part == nullptr) co_return false;
   const StatusOr<bool> is_affected =
       co_await RunOnWorker(context_.runtime.workers, Lane::kBackground,
@@ -72,15 +67,19 @@ Task<StatusOr<bool>> Merger::RewritePart(PartId id, std::shared_ptr<const OrderC
     co_return MakeError(StatusCode::kUnavailable, "cannot read part {}: {}", id,
                         is_affected.status());
   }
-  if (!*is_affected) co_return false;
+  if (*is_affected) CO_RETURN_IF_ERROR(co_await RewritePart(id, std::move(changes)));
+  co_return *is_affected;
+}
+
+Task<Status> Merger::RewritePart(PartId id, std::shared_ptr<const OrderChanges> changes) {
   while (busy_parts_.contains(id)) co_await SleepFor(context_.runtime.clock, kBusyPartPollInterval);
-  CO_ASSIGN_OR_RETURN(part, find_stored_part());
-  if (part == nullptr) co_return true;
+  CO_ASSIGN_OR_RETURN(const LivePart* const part, FindStoredPart(id));
+  if (part == nullptr) co_return OkStatus();
   const MergeClass merge_class = part->entry.level == 0 ? MergeClass::kInsert : MergeClass::kLarge;
   PartIndex::PartList inputs = {part};
   const Status status = co_await RunMerge(merge_class, std::move(inputs), std::move(changes));
   // If a peer has merged the part first, the next pass finds its rows.
-  if (status.ok() || state_.GetIndex().FindPart(id) == nullptr) co_return true;
+  if (status.ok() || state_.GetIndex().FindPart(id) == nullptr) co_return OkStatus();
   co_return MakeError(StatusCode::kUnavailable, "cannot rewrite part {}: {}", id, status);
 }
 

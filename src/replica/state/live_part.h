@@ -21,6 +21,10 @@ struct LivePart {
   TimePoint min_commit_time;
 
   VisiblePart Pin() const { return {stored->part, entry.visible_range}; }
+  // For a reader that must not see the rows that erasures cover. erasures may be null.
+  VisiblePart Pin(const std::shared_ptr<const ErasureSet>& erasures) const {
+    return {stored->part, entry.visible_range, {erasures, {.first = entry.erasure_version + 1}}};
+  }
 };
 
 }  // namespace waybill

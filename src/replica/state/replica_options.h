@@ -44,6 +44,8 @@ struct MergePolicy {
   size_t fan_in = 8;
   // Two parts of one day, slice and tier are merged once that day has been unchanged for this long.
   Duration idle_merge_delay = 10min;
+  // The parts with erased rows are rewritten this often. Most are merged before that anyway.
+  Duration erasure_purge_interval = 10min;
   uint64_t target_part_bytes = 128 * kMiB;
   uint64_t min_day_row_count = 4096;
 };

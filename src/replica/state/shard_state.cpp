@@ -32,6 +32,7 @@ ShardState::ShardState(NodeContext& context, const proto::Shard& shard, ReplicaI
   manifest_ = std::move(journal->manifest);
   position_ = journal->position;
   for (const auto& [id, entry] : manifest_.GetEntries()) ListPart(entry);
+  erasure_index_.FinishEdit(GetVersion());
 }
 
 ShardState::~ShardState() { std::erase(context_.shard_states, this); }
@@ -53,6 +54,7 @@ void ShardState::SucceedShards(std::span<const ShardState* const> predecessors,
   current_time_ = agreement_time_ = TimePoint::max();
   for (const ShardState* predecessor : predecessors) {
     manifests.push_back(&predecessor->manifest_);
+    erasure_index_.InheritRuns(predecessor->erasure_index_);
     is_caught_up_ &= predecessor->is_caught_up_;
     was_ever_confirmed_ |= predecessor->was_ever_confirmed_;
     current_time_ = std::min(current_time_, predecessor->current_time_);
@@ -62,6 +64,7 @@ void ShardState::SucceedShards(std::span<const ShardState* const> predecessors,
   inherited_head_ = predecessors.front()->GetLastInsertId();
   position_ = predecessors.front()->position_;
   for (const auto& [id, entry] : manifest_.GetEntries()) ListPart(entry);
+  erasure_index_.FinishEdit(GetVersion());
 }
 
 void ShardState::Retire() {
@@ -117,6 +120,7 @@ void ShardState::ApplySnapshot(const proto::ManifestSnapshot& snapshot) {
   for (const auto& [id, entry] : manifest_.GetEntries()) {
     if (previous.FindEntry(id) == nullptr) ListPart(entry);
   }
+  erasure_index_.FinishEdit(GetVersion());
   ReleaseExpiredMergeInputs(GetCutoff());
 }
 
@@ -139,6 +143,7 @@ bool ShardState::ApplyEdit(const proto::ShardEdit& edit) {
   }
   for (const proto::PartId& removed : edit.removed()) RetirePart(FromProto(removed));
   for (const PartId id : expired_ids) RetirePart(id);
+  erasure_index_.FinishEdit(GetVersion());
   if (edit.has_cutoff_us()) ReleaseExpiredMergeInputs(GetCutoff());
   has_final_edit_ = edit.is_final();
   is_retired_ |= has_final_edit_;

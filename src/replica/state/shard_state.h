@@ -7,6 +7,7 @@
 #include <span>
 
 #include "proto/coordinator.pb.h"
+#include "replica/state/erasure_index.h"
 #include "replica/state/node_context.h"
 #include "replica/state/part_index.h"
 #include "storage/manifest_journal.h"
@@ -98,6 +99,10 @@ class ShardState {
   // The local parts.
 
   const PartIndex& GetIndex() const { return index_; }
+  ErasureIndex& GetErasureIndex() { return erasure_index_; }
+  const ErasureIndex& GetErasureIndex() const { return erasure_index_; }
+  // Null if the shard has none. Fails with kUnavailable if it lacks some within hash_range.
+  StatusOr<std::shared_ptr<const ErasureSet>> GetErasures(HashRange hash_range) const;
   // The live parts that are missing or not yet synced.
   const std::set<PartId>& GetIncompleteParts() const { return incomplete_parts_; }
   // The same parts, by their last insert version.
@@ -223,6 +228,7 @@ class ShardState {
   std::optional<ManifestJournal> journal_;
 
   PartIndex index_;
+  ErasureIndex erasure_index_;
   std::set<PartId> incomplete_parts_;
   PartsByVersion incomplete_parts_by_version_;
   std::map<PartId, UnlistedPart> unlisted_parts_;

@@ -13,6 +13,7 @@ void ShardState::ListPart(const ManifestEntry& entry) {
   unlisted_parts_.erase(entry.part.id);
   LivePart& part = index_.InsertPart(entry, context_.GetTime());
   part.min_commit_time = GetFreshTime();
+  erasure_index_.AddPart(part);
   AttachStoredPart(part);
 }
 
@@ -22,6 +23,7 @@ void ShardState::RetirePart(PartId id) {
     unlisted_parts_[id] = {.entry = index_.FindPart(id)->entry, .was_listed = true};
   }
   SetIncomplete(*index_.FindPart(id), false);
+  erasure_index_.RemovePart(id);
   index_.ErasePart(id);
 }
 
@@ -41,6 +43,7 @@ void ShardState::AttachStoredPart(LivePart& part) {
   auto stored = context_.store.FindPart(part.entry.part);
   if (stored.ok()) {
     index_.AttachStoredPart(part, *std::move(stored));
+    erasure_index_.AttachPart(part);
     part.attach_time = context_.GetTime();
     part.is_unavailable = false;
     part.merge_inputs = std::vector<LivePart>();
@@ -61,6 +64,13 @@ Task<> ShardState::WaitForSync(PartId id, std::shared_ptr<const StoredPart> stor
     part->stored = nullptr;
   }
   changed_.NotifyAll();
+}
+
+StatusOr<std::shared_ptr<const ErasureSet>> ShardState::GetErasures(HashRange hash_range) const {
+  const LivePart* const part = erasure_index_.FindMissingPart(hash_range);
+  if (part == nullptr) return erasure_index_.GetSet();
+  return MakeError(StatusCode::kUnavailable, "part {} of shard {}, which has erasures, is {}",
+                   part->entry.part.id, shard_id_, part->stored ? "being loaded" : "missing");
 }
 
 bool ShardState::IsKnownPart(PartId id) const {

@@ -28,7 +28,7 @@ void ExpectStamps(const std::vector<VisiblePart>& parts, const StampMap& expecte
   StampCollector batches;
   StampCollector timelines;
   const auto add_timeline_row = [&](const StampedRow& row) { return timelines.AddRow(row); };
-  for (const auto& [part, visible_range] : parts) {
+  for (const auto& [part, visible_range, erasures] : parts) {
     const auto scanner = ColumnScanner::Create(*part, {visible_range});
     while (scanner->ScanNextRows(batches).value()) {
     }

@@ -1,0 +1,160 @@
+#include "query/change_page.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "part/part_merger.h"
+#include "query/timeline_position.h"
+
+namespace waybill {
+namespace {
+
+// Bounds the work of a page whose parts have mostly older rows.
+constexpr size_t kMaxExaminedBytes = 32 * kMiB;
+
+struct ChangeKey {
+  bool IsTieOf(const ChangeKey& other) const {
+    return commit_version == other.commit_version && position.time_us == other.position.time_us;
+  }
+
+  uint64_t commit_version = 0;
+  TimelinePosition position;
+  auto operator<=>(const ChangeKey&) const = default;
+};
+
+// Takes rows in row order. A page ends between two hashes, unless one hash exceeds its limits.
+class ChangeCollector {
+ public:
+  explicit ChangeCollector(const ChangeScan& scan)
+      : scan_(scan), hash_(scan.rows.hash_range.first) {
+    if (scan.after) after_ = {scan.after->commit_version(), FromProto(scan.after->position())};
+  }
+
+  // Returns false once the page has ended.
+  bool AddRow(const StampedRow& row) {
+    if (row.GetHash() != hash_) {
+      if (!FinishHash()) return false;
+      hash_ = row.GetHash();
+      if (examined_bytes_ >= kMaxExaminedBytes) return EndPage();
+    }
+    examined_bytes_ += row.GetBytes().size();
+    if (!scan_.commit_versions.Contains(row.stamp.commit_version) ||
+        !(IsErasureRow(row) || scan_.rows.time_range.Contains(row.GetTime()))) {
+      return true;
+    }
+    const ChangeKey key{row.stamp.commit_version,
+                        TimelinePosition::FromRow(row, row.stamp.order_version)};
+    if (after_ && SkipReturnedRow(key)) return true;
+    if (first_excluded_key_ && key > *first_excluded_key_) return true;
+    changes_.push_back({key, change_bytes_.size()});
+    change_bytes_ += row.GetBytes();
+    if (FitsInPage(changes_.size(), change_bytes_.size())) return true;
+    if (!page_.rows.empty()) return EndPage();
+    if (changes_.size() > 2 * scan_.max_row_count ||
+        change_bytes_.size() > 2 * scan_.max_byte_count) {
+      TrimChanges();
+    }
+    return true;
+  }
+
+  ChangePage FinishPage() {
+    if (!page_.next_hash) FinishHash();
+    return std::move(page_);
+  }
+
+ private:
+  struct Change {
+    ChangeKey key;
+    size_t offset = 0;  // In change_bytes_.
+  };
+
+  std::string_view GetRowBytes(const Change& change) const {
+    return RowView(change_bytes_.data() + change.offset).GetBytes();
+  }
+
+  bool FitsInPage(size_t row_count, size_t byte_count) const {
+    row_count += page_.order_versions.size();
+    return row_count <= 1 || (row_count <= scan_.max_row_count &&
+                              page_.rows.size() + byte_count <= scan_.max_byte_count);
+  }
+
+  bool EndPage() {
+    page_.next_hash = hash_;
+    return false;
+  }
+
+  // A restore only lowers order versions, and an erasure only removes ties.
+  bool SkipReturnedRow(const ChangeKey& key) {
+    if (key.IsTieOf(*after_)) {
+      skipped_tie_count_ += key <= *after_;
+      const bool has_moved =
+          key.position.tie_breaker == after_->position.tie_breaker && key != *after_;
+      page_.has_crossed_tie |= has_moved || skipped_tie_count_ > scan_.after->tie_count();
+    }
+    return key <= *after_;
+  }
+
+  // Sorts the changes, and keeps the first ones that fit.
+  void TrimChanges() {
+    std::ranges::sort(changes_, {}, &Change::key);
+    if (FitsInPage(changes_.size(), change_bytes_.size())) return;
+    std::string kept_bytes;
+    size_t kept_count = 0;
+    for (; FitsInPage(kept_count + 1, kept_bytes.size() + GetRowBytes(changes_[kept_count]).size());
+         ++kept_count) {
+      const std::string_view row = GetRowBytes(changes_[kept_count]);
+      changes_[kept_count].offset = kept_bytes.size();
+      kept_bytes += row;
+    }
+    first_excluded_key_ = changes_[kept_count].key;
+    changes_.resize(kept_count);
+    change_bytes_ = std::move(kept_bytes);
+  }
+
+  // Moves the changes of hash_ to the page. Returns false if that ends it.
+  bool FinishHash() {
+    TrimChanges();
+    for (const Change& change : changes_) {
+      page_.rows += GetRowBytes(change);
+      page_.order_versions.push_back(change.key.position.order_version);
+    }
+    if (first_excluded_key_) {
+      const ChangeKey last_key = changes_.back().key;
+      proto::ChangeKey& next_after = page_.next_after.emplace();
+      next_after.set_commit_version(last_key.commit_version);
+      ToProto(last_key.position, next_after.mutable_position());
+      next_after.set_tie_count((after_ && last_key.IsTieOf(*after_) ? skipped_tie_count_ : 0) +
+                               std::ranges::count_if(changes_, [&](const Change& change) {
+                                 return change.key.IsTieOf(last_key);
+                               }));
+      return EndPage();
+    }
+    changes_.clear();
+    change_bytes_.clear();
+    after_.reset();
+    return true;
+  }
+
+  const ChangeScan& scan_;
+  ChangePage page_;
+  size_t examined_bytes_ = 0;
+  // The remaining members concern one hash.
+  uint64_t hash_;
+  std::vector<Change> changes_;
+  std::string change_bytes_;
+  std::optional<ChangeKey> after_;
+  std::optional<ChangeKey> first_excluded_key_;
+  uint64_t skipped_tie_count_ = 0;
+};
+
+}  // namespace
+
+StatusOr<ChangePage> ReadChangePage(const ChangeScan& scan, PartId& failed_part) {
+  ChangeCollector collector(scan);
+  const auto add_row = [&collector](const StampedRow& row) { return collector.AddRow(row); };
+  RETURN_IF_ERROR(
+      ScanParts(scan.rows.parts, scan.rows.hash_range, std::nullopt, add_row, failed_part));
+  return collector.FinishPage();
+}
+
+}  // namespace waybill

@@ -1,0 +1,58 @@
+// Reads the change feed from all shards. See journal/change-feed.md.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/budget.h"
+#include "proto/changes.pb.h"
+#include "router/replica_reader.h"
+
+namespace waybill {
+
+// What a consumer has read.
+struct FeedCursor {
+  // Before the oldest change.
+  static FeedCursor MakeOldest(HashRange hash_range);
+
+  HashRange GetHashRange() const;
+  // Cuts the positions at the shard boundaries.
+  void SplitPositions(const Topology& topology);
+  void JoinEqualPositions();
+
+  std::vector<proto::FeedPosition> positions;  // Of adjacent hash ranges, ascending. Not empty.
+  uint64_t next_hash = 0;                      // The ranges take turns, and this one's is next.
+};
+
+struct FeedPage {
+  // Only their rows and order_versions are set. One shipment's changes are in commit order.
+  std::vector<proto::ChangesResponse> chunks;
+  size_t row_count = 0;
+  size_t byte_count = 0;
+  bool has_more = false;  // False if every shard has answered with all of its changes.
+  // If it is not empty, the cursor cannot be honoured, and the other members are undefined.
+  std::string invalidation_reason;
+};
+
+class ChangeReader {
+ public:
+  ChangeReader(Clock& clock, const SharedTopology& topology, ReplicaReader& reader)
+      : clock_(clock), topology_(topology), reader_(reader) {}
+
+  // Reads up to max_row_count changes, and advances cursor. A page is empty only if every shard has
+  // said that it has no change; if is_strong, as of the call. A page with rows hides the errors of
+  // other shards. With a max_row_count of 0, it moves cursor past every change.
+  Task<StatusOr<FeedPage>> ReadPage(FeedCursor& cursor, uint32_t max_row_count, bool is_strong);
+
+ private:
+  class PageRead;
+
+  static constexpr size_t kMaxReadCount = 64;
+
+  Clock& clock_;
+  const SharedTopology& topology_;
+  ReplicaReader& reader_;
+  Budget read_budget_{kMaxReadCount};
+};
+
+}  // namespace waybill
