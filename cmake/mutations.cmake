@@ -39,7 +39,7 @@ waybill_add_mutation(no_quarantine replica state/shard_state_parts.cpp
   "context_.store.QuarantinePart(id, {shard_id_, reason, std::move(detail)});"
   "context_.store.DeletePart(id);")
 waybill_add_mutation(no_recovery_restore recovery shard_restore.cpp
-  "if (entries_.empty()) co_return OkStatus();" "co_return OkStatus();")
+  "if (entries_.empty()) co_return co_await order_.CommitChanges();" "co_return OkStatus();")
 waybill_add_mutation(no_part_reinsertion recovery part_reinsertion.cpp
   "if (found == copies.end()) continue;" "reinserted[part.id] = part; continue;")
 waybill_add_mutation(no_part_census recovery part_census.cpp
@@ -49,7 +49,7 @@ waybill_add_mutation(early_release replica state/shard_state.cpp
   "report->set_complete_version(ComputeCompleteVersion());"
   "report->set_complete_version(UINT64_MAX);")
 waybill_add_mutation(no_read_cutoff replica replica.cpp
-  "time_range.first = std::max(time_range.first, state_.GetCutoff());" "")
+  "return {state_.GetCutoff(), kLastEventTime};" "return {kNoCutoff, kLastEventTime};")
 waybill_add_mutation(no_drift_margin replica replica.cpp
   "kMaxStaleness = 990ms" "kMaxStaleness = 1s")
 waybill_add_mutation(long_staleness replica replica.cpp

@@ -88,7 +88,7 @@ StatusOr<std::vector<TimelinePosition>> ListPositions(const ShipmentLookup& look
     return true;
   };
   for (const VisiblePart& part : lookup.parts) {
-    const Status status = part.ScanShipment(scan, context.GetMode(), add_row);
+    Status status = part.ScanShipment(scan, context.GetMode(), add_row);
     if (status.ok()) continue;
     context.failed_part = part.part->GetInfo().id;
     return status;

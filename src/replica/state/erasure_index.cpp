@@ -64,6 +64,7 @@ std::vector<const LivePart*> ErasureIndex::ListUnloadedParts() const {
 
 std::vector<PartId> ErasureIndex::ListPartIds() const {
   std::vector<PartId> ids;
+  ids.reserve(parts_.size());
   for (const auto& [id, entry] : parts_) ids.push_back(id);
   return ids;
 }
