@@ -97,3 +97,13 @@ waybill_add_mutation(uncommitted_order repair quarantine_restore.cpp
   "id.GetOrigin() == PartOrigin::kMerge" "true")
 waybill_add_mutation(no_pending_check manifest pending_parts.cpp
   "entry.visible_range.Overlaps(hash_range) &&" "false &&")
+waybill_add_mutation(first_segment_counts router write/write_relay.cpp "counts[index]" "counts[0]")
+waybill_add_mutation(no_further_receipts replica write/writer.cpp
+  "response.further_inserted_counts(index)" "0")
+waybill_add_mutation(no_unknown_relay_outcome router write_router.cpp
+  ".has_unknown_outcome = was_received" ".has_unknown_outcome = false")
+waybill_add_mutation(last_segment_wins replica write/row_batch.cpp
+  "GetArrivalPosition(left) < GetArrivalPosition(right)"
+  "GetArrivalPosition(left) > GetArrivalPosition(right)")
+waybill_add_mutation(assumed_group_outcome coordinator request_handler.cpp
+  "result.set_outcome(outcomes[index]);" "result.set_outcome(proto::COMMIT_OUTCOME_COMMITTED);")

@@ -74,6 +74,7 @@ class Coordinator::Implementation {
     });
     AddMethod(kRemoveCoordinatorMethod, &RequestHandler::HandleRemoveCoordinator);
     AddMethod(kCommitMethod, &RequestHandler::HandleCommit);
+    AddMethod(kCommitGroupMethod, &RequestHandler::HandleCommitGroup);
     AddMethod(kAcceptLossMethod, &RequestHandler::HandleAcceptLoss);
     AddMethod(kResolvePartsMethod, &RequestHandler::HandleResolveParts);
     server_.AddMethod(kSyncMethod, [this](proto::SyncRequest request) {

@@ -149,6 +149,41 @@ Task<StatusOr<proto::CommitResponse>> RequestHandler::HandleCommit(proto::Commit
   co_return response;
 }
 
+// A commit that is deferred, fails or needs a large update must not delay the others.
+Task<StatusOr<proto::CommitGroupResponse>> RequestHandler::HandleCommitGroup(
+    proto::CommitGroupRequest request) {
+  CO_RETURN_IF_ERROR(CheckInitialized());
+  std::vector<proto::CommitOutcome> outcomes;
+  const auto command = [&](RecordBuilder& builder) {
+    outcomes.clear();
+    for (const proto::CommitRequest& commit : request.commits()) {
+      const Decision<proto::CommitOutcome> decision = builder.AddCommit(commit);
+      outcomes.push_back(decision && decision->ok() ? **decision
+                                                    : proto::COMMIT_OUTCOME_UNSPECIFIED);
+    }
+    return true;
+  };
+  CO_ASSIGN_OR_RETURN(auto forwarded,
+                      co_await dispatcher_.DispatchRequest(kCommitGroupMethod, request,
+                                                           Urgency::kImmediate, command));
+  if (forwarded) co_return *std::move(forwarded);
+
+  proto::CommitGroupResponse response;
+  FillHeader(response.mutable_header());
+  for (int index = 0; index < request.commits_size(); ++index) {
+    const proto::CommitRequest& commit = request.commits(index);
+    proto::CommitResponse& result = *response.add_commits();
+    if (outcomes[index] != proto::COMMIT_OUTCOME_UNSPECIFIED &&
+        CheckCanUpdate(commit.sender()).ok() &&
+        !UpdatePacer::IsLarge(state_.GetUpdateSize(commit.cursor())) &&
+        state_.FillUpdate(commit.cursor(), result.mutable_update()).ok()) {
+      result.mutable_header()->set_topology_version(response.header().topology_version());
+      result.set_outcome(outcomes[index]);
+    }
+  }
+  co_return response;
+}
+
 Task<StatusOr<proto::AcceptLossResponse>> RequestHandler::HandleAcceptLoss(
     proto::AcceptLossRequest request) {
   CO_RETURN_IF_ERROR(CheckInitialized());

@@ -6,6 +6,7 @@
 #include "coordinator/operations/operation_driver.h"
 #include "coordinator/traffic_tracker.h"
 #include "coordinator/update_pacer.h"
+#include "coordinator_client/relay_calls.h"
 
 namespace waybill {
 
@@ -23,6 +24,7 @@ class RequestHandler {
   Task<StatusOr<proto::RemoveCoordinatorResponse>> HandleRemoveCoordinator(
       proto::RemoveCoordinatorRequest request);
   Task<StatusOr<proto::CommitResponse>> HandleCommit(proto::CommitRequest request);
+  Task<StatusOr<proto::CommitGroupResponse>> HandleCommitGroup(proto::CommitGroupRequest request);
   Task<StatusOr<proto::AcceptLossResponse>> HandleAcceptLoss(proto::AcceptLossRequest request);
   Task<StatusOr<proto::ResolvePartsResponse>> HandleResolveParts(
       proto::ResolvePartsRequest request);

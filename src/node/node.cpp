@@ -24,6 +24,7 @@
 #include "replica/change_service.h"
 #include "replica/expiry_cleanup.h"
 #include "replica/replica_set.h"
+#include "router/write/write_relay.h"
 #include "runtime/backoff.h"
 #include "runtime/task_group.h"
 #include "storage/data_directory.h"
@@ -107,7 +108,9 @@ class Node::Implementation {
         coordinators_(runtime, rpc_, options_.coordinator_addresses),
         topology_watcher_(runtime.clock, topology_, topology_changed_,
                           [this] { replicas_.RequestTopology(); }),
-        router_(runtime, rpc_, coordinators_, topology_watcher_),
+        router_(runtime, rpc_, coordinators_, topology_watcher_, options_.relay),
+        relay_(runtime, rpc_, coordinators_, topology_watcher_, options_.replica.write.commit_tick,
+               [this] { return CanRelay(); }),
         restore_writer_(runtime, rpc_, topology_watcher_),
         queries_(runtime, replicas_),
         changes_(runtime, replicas_),
@@ -129,6 +132,7 @@ class Node::Implementation {
       return HandleCheckNode(std::move(request));
     });
     replicas_.AddMethods(server_);
+    relay_.Start(server_);
     queries_.AddMethods(server_);
     changes_.AddMethods(server_);
     repair_.AddMethods(server_);
@@ -181,8 +185,14 @@ class Node::Implementation {
   Router& GetRouter() { return router_; }
 
  private:
+  bool CanRelay() const {
+    return IsReady() && !run_identity_.is_stopping() && !context_->slowness->IsSlow() &&
+           !context_->slowness->IsOnProbation();
+  }
+
   Task<> AddMetrics(MetricSet& metrics) {
     if (context_) AddStorageMetrics(*context_, replicas_, metrics);
+    relay_.AddMetrics(metrics);
     queries_.AddMetrics(metrics);
     for (const MetricSource& add_metrics : options_.metric_sources) co_await add_metrics(metrics);
   }
@@ -236,6 +246,7 @@ class Node::Implementation {
                                      {"incarnation", fmt::format("{:#x}", incarnation_)}});
     server_.SetIdentity(topology.GetClusterId(), node_id_);
     router_.SetLocalNodeId(node_id_);
+    relay_.SetNodeId(node_id_);
     SetTopology(std::move(message));
 
     if (!directory_->GetIdentity()) {
@@ -447,6 +458,7 @@ class Node::Implementation {
   ReplicaSet replicas_;
   TopologyWatcher topology_watcher_;
   Router router_;
+  WriteRelay relay_;
   WriteRouter restore_writer_;
   QueryService queries_;
   ChangeService changes_;

@@ -35,6 +35,7 @@ struct NodeOptions {
   ProbeOptions probe;
   PartStoreOptions store;
   ReplicaOptions replica;
+  RelayOptions relay;
   BackupOptions backup;
   // The metrics of what lies outside the Runtime, such as the process.
   std::vector<MetricSource> metric_sources;

@@ -245,9 +245,11 @@ Task<Status> Replica::FillResponse(proto::ReplicateRequest request, proto::HoldR
 
 Task<Status> Replica::FillResponse(proto::ConfirmRowsRequest request,
                                    proto::HoldResponse& response) {
-  const uint64_t write_id = request.write_id();
-  const Status status = co_await FillVote(writer_.WaitUntilRowsHeld(std::move(request)), response);
-  const WriteReceipts::Lookup receipt = GetReceipts().FindReceipt(write_id);
+  const Status status = co_await FillVote(writer_.WaitUntilRowsHeld(request), response);
+  for (const uint64_t write_id : request.further_write_ids()) {
+    response.add_further_inserted_counts(GetReceipts().FindReceipt(write_id).inserted_count);
+  }
+  const WriteReceipts::Lookup receipt = GetReceipts().FindReceipt(request.write_id());
   response.set_inserted_count(receipt.inserted_count);
   if (context_.topology->HasFeature(kReceiptHistoryFeature)) {
     response.set_receipt_history_us(receipt.history / 1us);

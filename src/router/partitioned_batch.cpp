@@ -75,12 +75,6 @@ void PartitionedBatch::AddRow(const Topology& topology, uint32_t index, size_t r
 
 PartitionedBatch::~PartitionedBatch() { FreeBuffer(bytes_); }
 
-size_t PartitionedBatch::GetByteCount(size_t shard_index) const {
-  size_t byte_count = 0;
-  for (const Piece& piece : pieces_[shard_index]) byte_count += piece.byte_count;
-  return byte_count;
-}
-
 template <typename Visitor>
 void PartitionedBatch::VisitRowIndexes(const Piece& piece, HashRange hash_range,
                                        Visitor visitor) const {
@@ -97,17 +91,21 @@ bool PartitionedBatch::HasRows(const Piece& piece, HashRange hash_range) const {
   return has_rows;
 }
 
+void PartitionedBatch::AppendRows(const Piece& piece, HashRange hash_range,
+                                  std::string& output) const {
+  output.reserve(output.size() + piece.byte_count);
+  VisitRowIndexes(piece, hash_range, [&](uint32_t index) { output += rows_[index].GetBytes(); });
+}
+
 void PartitionedBatch::FillRequest(const Piece& piece, HashRange hash_range,
                                    proto::WriteRequest& request) const {
   ToProto(hash_range, request.mutable_hash_range());
   request.clear_order_versions();
-  std::string& output = *request.mutable_rows();
-  output.clear();
-  output.reserve(piece.byte_count);
-  VisitRowIndexes(piece, hash_range, [&](uint32_t index) {
-    output += rows_[index].GetBytes();
-    if (!order_versions_.empty()) request.add_order_versions(order_versions_[index]);
-  });
+  request.clear_rows();
+  AppendRows(piece, hash_range, *request.mutable_rows());
+  if (order_versions_.empty()) return;
+  VisitRowIndexes(piece, hash_range,
+                  [&](uint32_t index) { request.add_order_versions(order_versions_[index]); });
 }
 
 void PartitionedBatch::AppendRowIndexes(const Piece& piece, HashRange hash_range,

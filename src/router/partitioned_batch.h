@@ -38,12 +38,12 @@ class PartitionedBatch {
   // shard_index is an index into the topology's shards.
   std::span<const Piece> GetPieces(size_t shard_index) const { return pieces_[shard_index]; }
 
-  size_t GetByteCount(size_t shard_index) const;
   size_t GetRowCount() const { return rows_.size(); }
   std::span<const RowView> GetRows() const { return rows_; }
 
   // These select the piece's rows in hash_range, so a piece is still usable after a shard split.
   bool HasRows(const Piece& piece, HashRange hash_range) const;
+  void AppendRows(const Piece& piece, HashRange hash_range, std::string& output) const;
   // Replaces the range, the rows and the order versions of request.
   void FillRequest(const Piece& piece, HashRange hash_range, proto::WriteRequest& request) const;
   // Appends the rows' indexes within the batch.

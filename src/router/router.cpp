@@ -53,13 +53,13 @@ Status MakeUnknownShardError(ShardId shard_id) {
 }  // namespace
 
 Router::Router(Runtime& runtime, RpcClient& rpc, CoordinatorClient& coordinators,
-               TopologyWatcher& topology)
+               TopologyWatcher& topology, RelayOptions relay_options)
     : clock_(runtime.clock),
       rpc_(rpc),
       coordinators_(coordinators),
       watcher_(topology),
       topology_(topology.GetTopology()),
-      writer_(runtime, rpc, topology, &coordinators.GetClusterClock()),
+      writer_(runtime, rpc, topology, &coordinators.GetClusterClock(), relay_options),
       reader_(runtime, rpc, topology),
       queries_(runtime, rpc, topology_, reader_, writer_),
       zone_verifier_(runtime, rpc, topology_),
@@ -82,8 +82,8 @@ RecipientList Router::ListReachableReplicas(const proto::Shard& shard) const {
 }
 
 Task<WriteResult> Router::WriteRows(std::string rows, std::vector<uint64_t> order_versions,
-                                    std::optional<uint64_t> request_digest) {
-  return writer_.WriteRows(std::move(rows), std::move(order_versions), request_digest);
+                                    std::optional<uint64_t> request_digest, TimePoint deadline) {
+  return writer_.WriteRows(std::move(rows), std::move(order_versions), request_digest, deadline);
 }
 
 Task<StatusOr<proto::TimelineResponse>> Router::ReadTimeline(proto::TimelineRequest request) {

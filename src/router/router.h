@@ -22,7 +22,7 @@ namespace waybill {
 class Router {
  public:
   Router(Runtime& runtime, RpcClient& rpc, CoordinatorClient& coordinators,
-         TopologyWatcher& topology);
+         TopologyWatcher& topology, RelayOptions relay_options = {});
   ~Router();
 
   // Makes reads prefer the replicas of this node.
@@ -37,7 +37,8 @@ class Router {
 
   // rows is a concatenation of well-formed rows, for any shards.
   Task<WriteResult> WriteRows(std::string rows, std::vector<uint64_t> order_versions = {},
-                              std::optional<uint64_t> request_digest = {});
+                              std::optional<uint64_t> request_digest = {},
+                              TimePoint deadline = TimePoint::max());
   const WriteRouter& GetWriteRouter() const { return writer_; }
 
   Task<StatusOr<proto::TimelineResponse>> ReadTimeline(proto::TimelineRequest request);

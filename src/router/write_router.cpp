@@ -2,27 +2,18 @@
 
 #include <algorithm>
 #include <array>
-#include <numeric>
 #include <utility>
 
 #include "common/hash.h"
 #include "common/late_events.h"
-#include "event/expiry.h"
+#include "rpc/error_codec.h"
 #include "runtime/task_group.h"
 
 namespace waybill {
 namespace {
 
-// A replica answers or refuses a write within about two seconds, or 3.5 if its part is in flight.
-constexpr Duration kCallTimeout = 5s;
-// How far a call with a request_digest looks back for an earlier one: the promised minute, and the
-// attempts of that call.
-constexpr Duration kIdempotencyWindow = 75s;
-// No new round of attempts starts this long after the shard last saved a piece of the batch.
-constexpr Duration kRetryWindow = 800ms;
-// After a misrouted error the other replicas would mostly give the same one, so the new topology is
-// awaited first. The wait is short, because it may be the replica whose topology is outdated.
-constexpr Duration kTopologyTimeout = 5ms;
+// A batch is classified by this many first rows.
+constexpr size_t kSampleRowCount = 8;
 // How much row data the event loop handles without a break.
 constexpr size_t kMaxBytesPerEvent = kMiB;
 // Small batches wait for the end of the interval if the previous one had enough of them.
@@ -30,48 +21,10 @@ constexpr Duration kLingerInterval = 4ms;
 constexpr size_t kMaxLingeringRowCount = 100;
 constexpr size_t kMinLingeringBatchCount = 4;
 constexpr Duration kRecentWriteAge = 5s;
-
-bool IsLateBatch(std::span<const RowView> rows, int64_t now_us) {
-  const int64_t cutoff_us = now_us - kMinLateAge / 1us;
-  return std::ranges::all_of(
-      rows.first(std::min<size_t>(rows.size(), WriteRouter::kSampleRowCount)),
-      [&](RowView row) { return row.GetTime() < cutoff_us; });
-}
-
-WriteResult MakeUnsavedResult(size_t row_count, const Status& error) {
-  WriteResult result{.unsaved_indexes = std::vector<uint32_t>(row_count), .error = error};
-  std::iota(result.unsaved_indexes.begin(), result.unsaved_indexes.end(), 0);
-  return result;
-}
-
-void AddToken(LogIndex index, uint64_t history_id, WriteResult& result) {
-  if (index <= result.token_index) return;
-  result.token_index = index;
-  result.token_history_id = history_id;
-}
-
-// An error that a retry cannot fix must reach the client.
-void AddError(const Status& error, WriteResult& result) {
-  if (!error.ok() && (result.error.ok() || !IsRetryable(error))) result.error = error;
-}
-
-void AddResult(const WriteResult& source, WriteResult& result) {
-  result.inserted_count += source.inserted_count;
-  result.repeated_count += source.repeated_count;
-  result.duplicate_count += source.duplicate_count;
-  result.uncertain_count += source.uncertain_count;
-  result.has_client_writes |= source.has_client_writes;
-  AddToken(source.token_index, source.token_history_id, result);
-  AddError(source.error, result);
-  result.unsaved_indexes.insert(result.unsaved_indexes.end(), source.unsaved_indexes.begin(),
-                                source.unsaved_indexes.end());
-}
-
-// Every node with the same shards computes the same id, and so finds another node's receipt.
-uint64_t ComputeWriteId(uint64_t request_digest, HashRange hash_range, uint64_t piece_index) {
-  return ComputeChecksum(
-      GetValueBytes(std::array{request_digest, hash_range.first, hash_range.last, piece_index}));
-}
+// Copying a larger share through a relay costs more than its own two messages.
+constexpr size_t kMaxRelayedBytes = 16 * kKiB;
+// Above the time after which a relay gives up on a shard.
+constexpr Duration kRelayTimeout = 11s;
 
 Task<std::unique_ptr<PartitionedBatch>> PartitionRows(WorkerPool& workers, std::string rows,
                                                       std::vector<uint64_t> order_versions,
@@ -89,16 +42,6 @@ Task<std::unique_ptr<PartitionedBatch>> PartitionRows(WorkerPool& workers, std::
 }  // namespace
 
 struct WriteRouter::ShardWrite {
-  void RecordCallEnd(const Status& status, TimePoint now) {
-    --call_count;
-    may_have_saved_rows |= GetWriteOutcome(status) != WriteOutcome::kNotApplied;
-    if (status.ok()) {
-      ++saved_piece_count;
-      last_progress_time = now;
-    }
-    call_ended.NotifyAll();
-  }
-
   // Removes the first unsent piece, and those that must commit after it.
   std::span<const PartitionedBatch::Piece> TakeOrderedPieces() {
     size_t count = 1;
@@ -106,41 +49,55 @@ struct WriteRouter::ShardWrite {
     return std::exchange(unsent_pieces, unsent_pieces.subspan(count)).first(count);
   }
 
-  // Returns when a piece is saved, or no call is in flight.
-  Task<> WaitForSavedPiece() {
-    const uint64_t old_count = saved_piece_count;
-    while (saved_piece_count == old_count && call_count > 0) co_await call_ended.Wait();
-  }
-
   HashRange hash_range;
-  std::optional<uint64_t> request_digest;
-  TimePoint start_time;  // Precedes the first attempt.
   const PartitionedBatch::Piece* first_piece = nullptr;
   std::span<const PartitionedBatch::Piece> unsent_pieces;
-  TimePoint last_progress_time;
-  bool is_live = false;
-  bool has_failed = false;
-  bool may_have_saved_rows = false;
+  ShardProgress progress;
   size_t call_count = 0;  // In flight.
   uint64_t saved_piece_count = 0;
   Signal call_ended;
-  std::optional<WriteWindow::Lease> lease;  // Absent if the batch has no row for the shard.
 };
 
 struct WriteRouter::BatchWrite {
-  explicit BatchWrite(const Clock& clock) : clock(clock) {}
-  // A client that times out cancels its batch, so no late reply will show the congestion.
-  ~BatchWrite() {
-    for (const ShardWrite& shard : shards) {
-      if (!shard.lease || shard.lease->GetByteCount() == 0) continue;
-      const TimePoint now = clock.GetTime();
-      if (now - shard.last_progress_time > WriteWindow::kStallDelay) {
-        shard.lease->GetWindow().RecordStall(now);
-      }
-    }
+  // With a request digest, every node with the same shards computes the same id, and so finds
+  // another node's receipt.
+  PieceWrite MakePieceWrite(const ShardWrite& shard, const PartitionedBatch::Piece& piece,
+                            HashRange hash_range) const {
+    const std::array values = {id, hash_range.first, hash_range.last,
+                               uint64_t(&piece - shard.first_piece)};
+    return {piece, hash_range, ComputeChecksum(GetValueBytes(values)) | 1};
   }
 
-  const Clock& clock;
+  AttemptHistory GetHistory(const PieceWrite& write, TimePoint now) const {
+    return {write.attempts.has_unknown_outcome, has_request_digest, now - start_time};
+  }
+
+  void RecordOutcome(const PieceWrite& write, const proto::WriteResponse* response,
+                     TimePoint time) {
+    may_have_saved_rows |= response != nullptr || write.attempts.has_unknown_outcome;
+    has_busy_shard |= response == nullptr || !response->is_idle();
+    if (response != nullptr) confirmation_time = std::max(confirmation_time, time);
+  }
+
+  void FailPiece(ShardWrite& shard, const PieceWrite& write, const Status& error,
+                 WriteResult& piece_result) {
+    shard.progress.has_failed = true;
+    if (GetReason(error) == ErrorReason::kOverloaded ||
+        GetReason(error) == ErrorReason::kMergeBacklog) {
+      confirmation_time = TimePoint::max();
+    }
+    piece_result.AddError(error);
+    rows->AppendRowIndexes(write.piece, write.hash_range, piece_result.unsaved_indexes);
+  }
+
+  SharedTopology topology;
+  uint64_t id = 0;  // The request digest, or else a random number.
+  bool has_request_digest = false;
+  bool is_live = false;
+  bool may_have_saved_rows = false;
+  bool has_busy_shard = false;
+  TimePoint confirmation_time = TimePoint::min();
+  TimePoint start_time;  // Precedes the first attempt.
   std::unique_ptr<PartitionedBatch> rows;
   std::vector<ShardWrite> shards;
   WriteResult result;
@@ -148,48 +105,63 @@ struct WriteRouter::BatchWrite {
 };
 
 WriteRouter::WriteRouter(Runtime& runtime, RpcClient& rpc, TopologyWatcher& topology,
-                         const ClusterClock* cluster_clock)
-    : runtime_(runtime), rpc_(rpc), topology_(topology), cluster_clock_(cluster_clock) {}
-
-int64_t WriteRouter::GetClusterTimeUs() const {
-  return cluster_clock_ != nullptr ? cluster_clock_->GetWallTimeUs()
-                                   : runtime_.clock.GetWallTimeUs();
-}
+                         const ClusterClock* cluster_clock, RelayOptions relay_options)
+    : runtime_(runtime),
+      topology_(topology),
+      cluster_clock_(cluster_clock),
+      relay_options_(relay_options),
+      sender_(runtime, rpc, topology),
+      relays_(runtime.clock, rpc) {}
 
 Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t> order_versions,
-                                         std::optional<uint64_t> request_digest) {
+                                         std::optional<uint64_t> request_digest,
+                                         TimePoint deadline) {
   if (rows.empty()) co_return WriteResult();
-  const SharedTopology topology = topology_.GetTopology();
-  for (const Status& status : {CheckTopology(topology), topology_.GetIsolationError()}) {
+  Clock& clock = runtime_.clock;
+  BatchWrite batch{.topology = topology_.GetTopology(),
+                   .id = request_digest ? *request_digest : runtime_.random(),
+                   .has_request_digest = request_digest.has_value()};
+  for (const Status& status : {CheckTopology(batch.topology), topology_.GetIsolationError()}) {
     if (!status.ok()) co_return MakeUnsavedResult(SplitRows(rows).size(), status);
   }
 
-  last_write_time_ = runtime_.clock.GetTime();
-  BatchWrite batch(runtime_.clock);
+  last_write_time_ = clock.GetTime();
+  const bool can_relay = order_versions.empty() && !request_.is_restore() &&
+                         !request_.is_background() && last_write_time_ >= idle_end_time_;
   batch.rows = co_await PartitionRows(runtime_.workers, std::move(rows), std::move(order_versions),
-                                      topology);
-  if (const Status status = AdmitBatch(*topology, batch); !status.ok()) {
-    WriteResult result = MakeUnsavedResult(batch.rows->GetRowCount(), status);
-    result.was_refused = true;
-    co_return result;
-  }
+                                      batch.topology);
   if (batch.rows->GetRowCount() < kMaxLingeringRowCount) co_await LingerIfBusy();
+  batch.is_live = !IsLateBatch(*batch.rows);
+  batch.start_time = clock.GetTime();
+  const auto& shards = batch.topology->GetMessage().shards();
+  batch.shards = std::vector<ShardWrite>(shards.size());
+  for (int index = 0; index < shards.size(); ++index) {
+    ShardWrite& shard = batch.shards[index];
+    shard.hash_range = FromProto(shards[index].hash_range());
+    shard.unsent_pieces = batch.rows->GetPieces(index);
+    shard.first_piece = shard.unsent_pieces.data();
+    shard.progress = {deadline, batch.start_time};
+  }
+
+  if (can_relay) StartRelayedWrites(batch);
   size_t bytes_since_yield = 0;
   for (ShardWrite& shard : batch.shards) {
-    shard.request_digest = request_digest;
-    shard.last_progress_time = runtime_.clock.GetTime();
+    if (!shard.unsent_pieces.empty()) shard.progress.last_progress_time = clock.GetTime();
     for (size_t count = 0; count < kMaxPiecesInFlight && !shard.unsent_pieces.empty(); ++count) {
       bytes_since_yield += shard.unsent_pieces.front().byte_count;
       batch.senders.Spawn(SendPieces(batch, shard));
       if (bytes_since_yield < kMaxBytesPerEvent) continue;
       bytes_since_yield = 0;
-      co_await SleepFor(runtime_.clock, 1us);
+      co_await SleepFor(clock, 1us);
     }
   }
   co_await batch.senders.WaitForAll();
+  idle_end_time_ = batch.has_busy_shard ? TimePoint::min() : clock.GetTime() + kRecentWriteAge;
+  if (batch.confirmation_time != TimePoint::min())
+    batch.result.last_confirmation_time = batch.confirmation_time;
   std::ranges::sort(batch.result.unsaved_indexes);
-  batch.result.was_refused = absl::IsResourceExhausted(batch.result.error) &&
-                             std::ranges::none_of(batch.shards, &ShardWrite::may_have_saved_rows);
+  batch.result.was_refused =
+      absl::IsResourceExhausted(batch.result.error) && !batch.may_have_saved_rows;
   co_return std::move(batch.result);
 }
 
@@ -197,7 +169,15 @@ bool WriteRouter::HasRecentWrites() const {
   return last_write_time_ > runtime_.clock.GetTime() - kRecentWriteAge;
 }
 
-// The batches of one interval resume in the same event, so their frames for one writer share one
+bool WriteRouter::IsLateBatch(const PartitionedBatch& rows) const {
+  const int64_t now_us =
+      cluster_clock_ != nullptr ? cluster_clock_->GetWallTimeUs() : runtime_.clock.GetWallTimeUs();
+  return std::ranges::all_of(
+      rows.GetRows().first(std::min(rows.GetRowCount(), kSampleRowCount)),
+      [cutoff_us = now_us - kMinLateAge / 1us](RowView row) { return row.GetTime() < cutoff_us; });
+}
+
+// The batches of one interval resume in the same event, so their frames for one node share one
 // system call and one wake-up.
 Task<> WriteRouter::LingerIfBusy() {
   const TimePoint now = runtime_.clock.GetTime();
@@ -211,268 +191,156 @@ Task<> WriteRouter::LingerIfBusy() {
   if (is_lingering_) co_await SleepUntil(runtime_.clock, linger_end_time_);
 }
 
-Status WriteRouter::CheckSample(std::string_view sample_rows, size_t byte_count) const {
-  const Topology& topology = *topology_.GetTopology();
-  Range<size_t> shard_indexes = Range<size_t>::MakeEmpty();
-  const std::vector<RowView> rows = SplitRows(sample_rows);
-  for (const RowView row : rows) shard_indexes.Include(topology.GetShardIndex(row.GetHash()));
-  if (shard_indexes.first != shard_indexes.last) byte_count /= topology.GetMessage().shards_size();
-  const bool is_late = IsLateBatch(rows, GetClusterTimeUs());
-  for (const RowView row : rows) {
-    Status status =
-        CheckCapacity(topology, topology.GetShardIndex(row.GetHash()), byte_count, is_late);
-    if (absl::IsResourceExhausted(status)) return status;
-  }
-  return OkStatus();
-}
-
-Status WriteRouter::CheckCapacity(const Topology& topology, size_t shard_index, size_t byte_count,
-                                  bool is_late) const {
-  const auto& shards = topology.GetMessage().shards();
-  const ShardId shard_id = shards[int(shard_index)].id();
-  const auto route = routes_.find(shard_id);
-  if (route == routes_.end() || route->second.GetWindow(is_late)->HasCapacity(
-                                    byte_count, shards.size(), runtime_.clock.GetTime())) {
-    return OkStatus();
-  }
-  if (route->second.GetWindow(is_late)->HasOutage(runtime_.clock.GetTime())) {
-    return MakeError(StatusCode::kUnavailable, "shard {}: no write was acknowledged for {} s",
-                     shard_id, WriteWindow::kOutageDelay / 1s);
-  }
-  return MakeError(StatusCode::kResourceExhausted,
-                   "shard {} is overloaded; no event of the batch was saved", shard_id);
-}
-
-// All shards or none: the client would send the whole batch again, and waste the others' work.
-// A shard with an outage fails alone, so that the others keep serving.
-Status WriteRouter::AdmitBatch(const Topology& topology, BatchWrite& batch) {
-  const auto& shards = topology.GetMessage().shards();
-  batch.shards = std::vector<ShardWrite>(shards.size());
-  const bool should_check_capacity = HasCongestedShard();
-  const TimePoint now = runtime_.clock.GetTime();
-  const bool is_late = IsLateBatch(batch.rows->GetRows(), GetClusterTimeUs());
-  for (int index = 0; index < shards.size(); ++index) {
-    const size_t byte_count = batch.rows->GetByteCount(index);
-    if (byte_count == 0) continue;
-    ShardWrite& shard = batch.shards[index];
-    if (should_check_capacity) {
-      Status status = CheckCapacity(topology, index, byte_count, is_late);
-      if (absl::IsResourceExhausted(status)) return status;
-      shard.has_failed = !status.ok();
-      batch.result.error.Update(status);
+void WriteRouter::StartRelayedWrites(BatchWrite& batch) {
+  const Topology& topology = *batch.topology;
+  const size_t group_count = CountRelayGroups(topology, relay_options_);
+  for (size_t group_index = 0; group_index < group_count; ++group_index) {
+    const Range<size_t> group = GetGroupShardIndexes(group_index, group_count, batch.shards.size());
+    std::vector<size_t> shard_indexes;
+    for (size_t index = group.first; index <= group.last; ++index) {
+      const auto pieces = batch.shards[index].unsent_pieces;
+      if (pieces.size() == 1 && pieces[0].byte_count <= kMaxRelayedBytes) {
+        shard_indexes.push_back(index);
+      }
     }
-    shard.hash_range = FromProto(shards[index].hash_range());
-    shard.unsent_pieces = batch.rows->GetPieces(index);
-    shard.first_piece = shard.unsent_pieces.data();
-    shard.is_live = !is_late;
-    shard.start_time = shard.last_progress_time = now;
-    shard.lease.emplace(GetRoute(shards[index].id()).GetWindow(is_late), byte_count, shards.size());
-    congestion_end_time_ =
-        std::max(congestion_end_time_, shard.lease->GetWindow().GetStallEndTime());
+    // A single share would cost the same two messages, but at one node for the whole group.
+    if (shard_indexes.size() < (group.first == group.last ? 1 : 2)) continue;
+    if (const auto relay =
+            relays_.ChooseRelay(topology, topology.GetMessage().shards(int(group.first)))) {
+      batch.senders.Spawn(WriteThroughRelay(batch, *relay, std::move(shard_indexes)));
+    }
   }
-  return OkStatus();
+}
+
+Task<> WriteRouter::WriteThroughRelay(BatchWrite& batch, Recipient relay,
+                                      std::vector<size_t> shard_indexes) {
+  std::vector<PieceWrite> writes;
+  writes.reserve(shard_indexes.size());
+  relay_request_.Clear();
+  relay_request_.set_is_live(batch.is_live);
+  for (const size_t shard_index : shard_indexes) {
+    ShardWrite& shard = batch.shards[shard_index];
+    const PieceWrite& write = writes.emplace_back(
+        batch.MakePieceWrite(shard, shard.TakeOrderedPieces().front(), shard.hash_range));
+    proto::RelayWriteRequest::Segment& segment = *relay_request_.add_segments();
+    segment.set_first_hash(shard.hash_range.first);
+    segment.set_last_hash(shard.hash_range.last);
+    segment.set_write_id(write.write_id);
+    segment.set_byte_count(write.piece.byte_count);
+    batch.rows->AppendRows(write.piece, shard.hash_range, *relay_request_.mutable_rows());
+  }
+  const Duration timeout =
+      std::min(kRelayTimeout, batch.shards.front().progress.deadline - batch.start_time);
+  const auto response = co_await relays_.CallRelay(relay, relay_request_, timeout);
+
+  const TimePoint now = runtime_.clock.GetTime();
+  for (size_t index = 0; index < writes.size(); ++index) {
+    PieceWrite& write = writes[index];
+    ShardWrite& shard = batch.shards[shard_indexes[index]];
+    if (!response.ok()) {
+      const bool was_received = GetWriteOutcome(response.status()) != WriteOutcome::kNotApplied;
+      write.attempts = {.has_unknown_outcome = was_received, .suspect_node_id = relay.node_id};
+      shard.progress.last_progress_time = now;
+      batch.senders.Spawn(WritePiece(batch, shard, write, batch.result));
+      continue;
+    }
+    const proto::RelayWriteResponse::Result& result = response->results(int(index));
+    write.attempts.has_unknown_outcome = result.has_unknown_outcome();
+    batch.RecordOutcome(write, result.has_response() ? &result.response() : nullptr,
+                        now - result.wait_ms() * 1ms);
+    if (result.has_response()) {
+      sender_.RecordWriter(batch.topology->GetMessage().shards(int(shard_indexes[index])).id(),
+                           result.response().writer_node_id(), batch.start_time);
+      batch.result.AddResponse(result.response(), batch.GetHistory(write, now));
+      continue;
+    }
+    const Status error =
+        DecodeError(result.error_code(), uint16_t(result.error_details()), result.error_message());
+    // Any other error may be due to another batch's rows, or to the relay's topology or links.
+    if (IsWriterOverloaded(error)) {
+      batch.FailPiece(shard, write, error, batch.result);
+    } else {
+      batch.senders.Spawn(WritePiece(batch, shard, write, batch.result));
+    }
+  }
 }
 
 Task<> WriteRouter::SendPieces(BatchWrite& batch, ShardWrite& shard) {
   while (!shard.unsent_pieces.empty()) {
     for (const PartitionedBatch::Piece& piece : shard.TakeOrderedPieces()) {
-      if (shard.has_failed) {
+      if (shard.progress.has_failed) {
         batch.rows->AppendRowIndexes(piece, shard.hash_range, batch.result.unsaved_indexes);
       } else {
-        co_await WritePiece(*batch.rows, shard, {piece, shard.hash_range}, batch.result);
+        co_await WritePiece(batch, shard, batch.MakePieceWrite(shard, piece, shard.hash_range),
+                            batch.result);
       }
-      shard.lease->ReleaseBytes(piece.byte_count);
     }
   }
 }
 
-Task<> WriteRouter::WritePiece(const PartitionedBatch& batch, ShardWrite& shard, PieceRows rows,
+Task<> WriteRouter::WritePiece(BatchWrite& batch, ShardWrite& shard, PieceWrite write,
                                WriteResult& result) {
-  const uint64_t write_id =
-      shard.request_digest
-          ? ComputeWriteId(*shard.request_digest, rows.hash_range, &rows.piece - shard.first_piece)
-          : runtime_.random();
-  WriteAttempts attempts{.write_id = write_id | 1};
-  const auto response = co_await SendRows(batch, rows, shard, attempts);
+  const auto response = co_await SendPiece(batch, shard, write);
   if (response.ok()) {
-    result.inserted_count += response->inserted_count();
-    if (response->earlier_inserted_count() > 0 && !attempts.has_failure &&
-        !response->was_repeated()) {
-      result.repeated_count += response->inserted_count();
-    }
-    result.duplicate_count += response->duplicate_count();
-    if (MayHaveLostReceipt(*response, shard, attempts)) {
-      result.uncertain_count += response->duplicate_count();
-    }
-    result.has_client_writes |= response->has_client_writes();
-    AddToken(response->version(), response->history_id(), result);
+    result.AddResponse(*response, batch.GetHistory(write, runtime_.clock.GetTime()));
   } else if (IsMisrouted(response.status())) {
-    co_await WriteSplitPiece(batch, shard, rows, attempts, result);
+    co_await WriteSplitPiece(batch, shard, write, result);
   } else {
-    shard.has_failed = true;
-    AddError(response.status(), result);
-    batch.AppendRowIndexes(rows.piece, rows.hash_range, result.unsaved_indexes);
+    batch.FailPiece(shard, write, response.status(), result);
   }
 }
 
-Task<> WriteRouter::WriteSplitPiece(const PartitionedBatch& batch, ShardWrite& shard,
-                                    PieceRows rows, WriteAttempts& attempts, WriteResult& result) {
+Task<> WriteRouter::WriteSplitPiece(BatchWrite& batch, ShardWrite& shard, PieceWrite write,
+                                    WriteResult& result) {
   WriteResult split_result;
   TaskGroup writes;
-  for (const HashRange range : PartitionHashRange(*topology_.GetTopology(), rows.hash_range)) {
-    if (!batch.HasRows(rows.piece, range)) continue;
-    writes.Spawn(WritePiece(batch, shard, {rows.piece, range}, split_result));
+  for (const HashRange range : PartitionHashRange(*topology_.GetTopology(), write.hash_range)) {
+    if (!batch.rows->HasRows(write.piece, range)) continue;
+    writes.Spawn(
+        WritePiece(batch, shard, batch.MakePieceWrite(shard, write.piece, range), split_result));
   }
   co_await writes.WaitForAll();
-  // An attempt may have committed in the shard that was split, and so left only duplicates.
-  if (attempts.has_failure && split_result.inserted_count == 0 &&
-      split_result.duplicate_count > 0) {
-    // Its receipt does not say how many of the inserted rows are in each successor.
+  // The receipt does not say how many of the inserted rows are in each successor. It comes with a
+  // repetition of the rows of one hash, which no further split can divide.
+  if (write.attempts.has_unknown_outcome && split_result.MayRepeatPredecessor()) {
     StatusOr<proto::WriteResponse> receipt = absl::UnavailableError("a successor has failed");
-    if (split_result.error.ok()) receipt = co_await FetchReceipt(batch, rows, shard, attempts);
-    if (!receipt.ok() || MayHaveLostReceipt(*receipt, shard, attempts)) {
-      split_result.uncertain_count = split_result.duplicate_count;
-    } else if (const uint64_t count = receipt->earlier_inserted_count(); count > 0) {
-      split_result.inserted_count = std::min(count, split_result.duplicate_count);
-      split_result.duplicate_count -= split_result.inserted_count;
-      split_result.uncertain_count = 0;
+    if (split_result.error.ok()) {
+      std::vector<uint32_t> indexes;
+      batch.rows->AppendRowIndexes(write.piece, write.hash_range, indexes);
+      const uint64_t hash = batch.rows->GetRows()[indexes.front()].GetHash();
+      write.hash_range = {hash, hash};
+      receipt = co_await SendPiece(batch, shard, write);
     }
+    split_result.ApplyPredecessorReceipt(receipt,
+                                         batch.GetHistory(write, runtime_.clock.GetTime()));
   }
-  AddResult(split_result, result);
+  result.AddResult(split_result);
 }
 
-// Repeats the rows of one hash, which no further split can divide.
-Task<StatusOr<proto::WriteResponse>> WriteRouter::FetchReceipt(const PartitionedBatch& batch,
-                                                               PieceRows rows, ShardWrite& shard,
-                                                               WriteAttempts& attempts) {
-  std::vector<uint32_t> indexes;
-  batch.AppendRowIndexes(rows.piece, rows.hash_range, indexes);
-  const uint64_t hash = batch.GetRows()[indexes.front()].GetHash();
-  co_return co_await SendRows(batch, {rows.piece, {hash, hash}}, shard, attempts);
-}
-
-bool WriteRouter::MayHaveLostReceipt(const proto::WriteResponse& response, const ShardWrite& shard,
-                                     const WriteAttempts& attempts) const {
-  if (response.earlier_inserted_count() > 0) return false;
-  Duration attempt_age = runtime_.clock.GetTime() - shard.start_time;
-  if (shard.request_digest) {
-    // That call may have divided the batch among other shards, so inserted rows prove nothing.
-    attempt_age += kIdempotencyWindow;
-  } else if (response.inserted_count() > 0 || !(attempts.has_failure || response.was_repeated())) {
-    return false;
-  }
-  // The rate of each clock may be off by 1%.
-  return response.receipt_history_us() <= uint64_t((attempt_age + attempt_age / 40) / 1us);
-}
-
-Task<StatusOr<proto::WriteResponse>> WriteRouter::SendRows(const PartitionedBatch& batch,
-                                                           PieceRows rows, ShardWrite& shard,
-                                                           WriteAttempts& attempts) {
-  Clock& clock = runtime_.clock;
-  Status last_error;
-  for (Backoff backoff = kRoundBackoff;;) {
-    const SharedTopology topology = topology_.GetTopology();
-    CO_ASSIGN_OR_RETURN(const proto::Shard* const assignment,
-                        FindShardForRange(*topology, rows.hash_range));
-    const RecipientList replicas = OrderReplicas(*topology, *assignment);
-    for (const Recipient recipient : replicas) {
-      batch.FillRequest(rows.piece, rows.hash_range, request_);
-      request_.set_is_first_attempt(last_error.ok());
-      request_.set_write_id(attempts.write_id);
-      request_.set_is_live(shard.is_live);
-      const size_t byte_count = request_.rows().size();
-      const TimePoint send_time = clock.GetTime();
-      const uint64_t saved_piece_count = shard.saved_piece_count;
-      ++shard.call_count;
-      auto response = co_await rpc_.Call(kWriteMethod, recipient, request_, kCallTimeout);
-      shard.RecordCallEnd(response.status(), clock.GetTime());
-      WriteWindow& window = shard.lease->GetWindow();
-      if (response.ok()) {
-        // A slow writer's last responses may arrive after its successor's first one.
-        if (ShardRoute& route = GetRoute(assignment->id()); send_time >= route.send_time) {
-          route.writer = response->writer_node_id();
-          route.send_time = send_time;
-        }
-        const TimePoint now = clock.GetTime();
-        window.RecordAcknowledgement(byte_count, now);
-        const uint64_t latency_us = (now - send_time) / 1us;
-        const uint64_t delay_us = latency_us - std::min(latency_us, response->service_time_us());
-        if (delay_us > WriteWindow::kTargetDelay / 1us) RecordCongestion(window);
-        if (delay_us > WriteWindow::kStallDelay / 1us) window.RecordStall(now);
-        co_return response;
-      }
-      last_error = response.status();
-      attempts.has_failure = true;
-      if (IsRequestError(last_error)) co_return last_error;
-      if (IsOutdatedCutoffError(last_error)) {
-        topology_.RequestRefresh(*topology);
-        co_return last_error;
-      }
-      // Another replica would only forward the rows to the same overloaded writer.
-      if (absl::IsResourceExhausted(last_error) && !IsSaturated(last_error)) {
-        RecordCongestion(window);
-        // The batch's own pieces may have filled the writer, as they would at every retry.
-        co_await shard.WaitForSavedPiece();
-        if (shard.saved_piece_count == saved_piece_count) {
-          co_return MakeShardError(assignment->id(), last_error);
-        }
-        shard.last_progress_time = clock.GetTime();
-        break;
-      }
-      if (clock.GetTime() - shard.last_progress_time > kCallTimeout + kRetryWindow) break;
-      if (!IsMisrouted(last_error)) continue;
-      topology_.RequestRefresh(*topology);
-      if (co_await topology_.WaitForChange(*topology, clock.GetTime() + kTopologyTimeout)) break;
+Task<StatusOr<proto::WriteResponse>> WriteRouter::SendPiece(BatchWrite& batch, ShardWrite& shard,
+                                                            PieceWrite& write) {
+  const auto get_request = [&]() -> proto::WriteRequest& {
+    batch.rows->FillRequest(write.piece, write.hash_range, request_);
+    request_.set_write_id(write.write_id);
+    request_.set_is_live(batch.is_live);
+    return request_;
+  };
+  while (true) {
+    const uint64_t old_count = shard.saved_piece_count;
+    ++shard.call_count;
+    auto response =
+        co_await sender_.SendRequest(write.hash_range, get_request, shard.progress, write.attempts);
+    --shard.call_count;
+    shard.saved_piece_count += response.ok() ? 1 : 0;
+    shard.call_ended.NotifyAll();
+    batch.RecordOutcome(write, response.ok() ? &*response : nullptr, runtime_.clock.GetTime());
+    if (!IsWriterOverloaded(response.status())) co_return response;
+    // The batch's own pieces may have filled the writer, as they would at every retry of a client.
+    while (shard.saved_piece_count == old_count && shard.call_count > 0) {
+      co_await shard.call_ended.Wait();
     }
-    if (IsSaturated(last_error)) RecordCongestion(shard.lease->GetWindow());
-    if (!HasReachableRecipient(replicas, rpc_)) topology_.RequestRefresh(*topology);
-    const TimePoint retry_time =
-        clock.GetTime() + backoff.GetNextDelay(runtime_.random, kRoundJitter);
-    // Rows that waited long in the queue of a replaced shard still get a round at its successor.
-    const bool has_new_route = IsMisrouted(last_error) && topology_.GetTopology() != topology;
-    const Duration retry_window = has_new_route ? kCallTimeout + kRetryWindow : kRetryWindow;
-    if (shard.has_failed || retry_time - shard.last_progress_time > retry_window) {
-      co_return MakeShardError(assignment->id(), last_error);
-    }
-    co_await topology_.WaitForChange(*topology, retry_time);
+    if (shard.saved_piece_count == old_count) co_return response;
   }
-}
-
-RecipientList WriteRouter::OrderReplicas(const Topology& topology,
-                                         const proto::Shard& shard) const {
-  size_t writer_index = 0;
-  if (const auto route = routes_.find(shard.id()); route != routes_.end()) {
-    // The end of the list, for a writer that is unknown or was released, rotates nothing.
-    writer_index = std::ranges::find(shard.replicas(), route->second.writer,
-                                     &proto::ReplicaAssignment::node_id) -
-                   shard.replicas().begin();
-  }
-  RecipientList replicas;
-  for (const auto state : {proto::REPLICA_STATE_ACTIVE, proto::REPLICA_STATE_LEAVING}) {
-    AppendReachableReplicas(topology, shard, state, writer_index, rpc_, replicas);
-  }
-  return replicas;
-}
-
-NodeId WriteRouter::GetKnownWriter(const proto::Shard& shard) const {
-  const auto route = routes_.find(shard.id());
-  if (route != routes_.end() && route->second.writer != 0) return route->second.writer;
-  return shard.replicas().empty() ? 0 : shard.replicas(0).node_id();
-}
-
-WriteRouter::ShardRoute& WriteRouter::GetRoute(ShardId shard_id) {
-  const Topology& topology = *topology_.GetTopology();
-  if (routes_.size() > size_t(topology.GetMessage().shards_size())) {
-    absl::erase_if(routes_,
-                   [&](const auto& route) { return topology.FindShard(route.first) == nullptr; });
-  }
-  return routes_[shard_id];
-}
-
-void WriteRouter::RecordCongestion(WriteWindow& window) {
-  const TimePoint end_time = runtime_.clock.GetTime() + WriteWindow::kCongestionDuration;
-  window.SetCongestionEndTime(end_time);
-  congestion_end_time_ = std::max(congestion_end_time_, end_time);
 }
 
 }  // namespace waybill

@@ -67,6 +67,7 @@ waybill_add_mutation_test(early_release "release")
 waybill_add_mutation_test(no_read_cutoff "expired read")
 waybill_add_mutation_test(no_drift_margin "read freshness")
 waybill_add_mutation_test(no_write_cutoff "expired write")
+waybill_add_mutation_test(assumed_group_outcome "(acknowledgement|durability)")
 waybill_add_mutation_test(recreated_download "backup" mutation_no_publish_lock)
 # About one seed in 200 detects it, and the test ends at the first.
 set(seed_arguments --seed 1 --seeds 5000)
@@ -102,5 +103,15 @@ endfunction()
 
 waybill_add_undecided_parts_mutation_test(no_undecided_part_wait OldLogAfterThePowerLossOfASite)
 waybill_add_undecided_parts_mutation_test(no_log_suspicion SuspectLogUnderRunningCoordinators)
+
+add_library(relay_test_objects OBJECT recovery_tests/relay_test.cpp recovery_tests/relay_fixture.cpp)
+target_link_libraries(relay_test_objects PUBLIC waybill_simulated_cluster GTest::gmock GTest::gtest_main)
+foreach(mutation first_segment_counts last_segment_wins no_further_receipts no_unknown_relay_outcome)
+  add_executable(relay_test_${mutation})
+  target_link_libraries(relay_test_${mutation} PRIVATE mutation_${mutation} relay_test_objects)
+  add_test(NAME simulator_detects_${mutation}
+    COMMAND relay_test_${mutation} --gtest_fail_fast --gtest_filter=RelayTest.*:*FailedRelayTest.*)
+  set_tests_properties(simulator_detects_${mutation} PROPERTIES PASS_REGULAR_EXPRESSION "wrong count")
+endforeach()
 
 add_subdirectory(mixed_version)

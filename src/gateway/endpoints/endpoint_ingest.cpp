@@ -13,7 +13,6 @@ namespace {
 // the event loop for too long.
 constexpr size_t kMaxInlineParseSize = 512 * kKiB;
 constexpr size_t kMaxInlineHashSize = 4 * kMiB;
-constexpr size_t kMaxSampleSize = 64 * kKiB;
 // Charged before the first step, whose allocations are not yet known. It bounds the queued jobs.
 constexpr size_t kMinParseJobSize = 256 * kKiB;
 
@@ -42,22 +41,6 @@ StatusOr<BatchOptions> GetBatchOptions(const EndpointCall& call) {
   return options;
 }
 
-// Refuses most batches for a congested shard by their first events. Otherwise parsing the retries
-// would take the CPU time that the shard lacks.
-Status CheckFirstEvents(const WriteRouter& router, std::string_view body, BatchOptions options) {
-  if (body.size() <= kMaxSampleSize || !router.HasCongestedShard() ||
-      options.encoding != ContentEncoding::kIdentity) {
-    return OkStatus();
-  }
-  options.max_row_count = WriteRouter::kSampleRowCount;
-  options.should_report_invalid = false;
-  const StatusOr<ParsedBatch> sample = ParseBatch(body.substr(0, kMaxSampleSize), options);
-  if (!sample.ok()) return OkStatus();  // The full parse reports the error.
-  // Rows take about half the bytes of their JSON, and as many as their CSV.
-  return router.CheckSample(sample->rows,
-                            options.format == BatchFormat::kCsv ? body.size() : body.size() / 2);
-}
-
 // A parse holds its body and its rows together. Only the larger is charged, so a node's budget
 // bounds that memory at twice its size.
 Status ReserveBatchMemory(Reservation& reservation, size_t size) {
@@ -82,13 +65,6 @@ struct ParseJob {
 
 // Steps of concurrent requests alternate, so a large batch delays a small one by only a step.
 Task<StatusOr<ParsedBatch>> ParseOnWorkers(EndpointCall& call, std::shared_ptr<ParseJob> job) {
-  // A shard's window may have filled by the end of a queue, which would waste the parse.
-  Reservation thread;
-  if (!thread.TryGrow(call.parse_budget, 1) && call.router.GetWriteRouter().HasCongestedShard()) {
-    co_return MakeError(StatusCode::kResourceExhausted,
-                        "a shard is overloaded, and this node is parsing {} other large batches",
-                        kMaxParseCount);
-  }
   while (true) {
     CO_RETURN_IF_ERROR(ReserveBatchMemory(
         *job->reservation, std::max(job->parser.EstimateMemorySize(), kMinParseJobSize)));
@@ -201,7 +177,6 @@ EndpointResult IngestEvents(EndpointCall& call) {
   if (options.time_zone) {
     options.changed_times = co_await offset_recorder.FetchChangedTimes(*options.time_zone);
   }
-  CO_RETURN_IF_ERROR(CheckFirstEvents(call.router.GetWriteRouter(), call.request.body, options));
   const std::optional<uint64_t> request_digest =
       co_await ComputeRequestDigest(call.runtime.workers, call.request);
   const auto reservation = std::make_shared<Reservation>(std::move(call.request.body_reservation));

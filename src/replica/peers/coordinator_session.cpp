@@ -193,11 +193,13 @@ void CoordinatorSession::ApplyResponse(proto::SyncResponse& response, TimePoint 
 }
 
 Task<StatusOr<proto::CommitOutcome>> CoordinatorSession::SendCommit(ShardState& shard,
-                                                                    proto::CommitRequest request) {
+                                                                    proto::CommitRequest request,
+                                                                    CommitRoute route) {
   FillSender(request.mutable_sender());
   shard.FillCursor(request.mutable_cursor());
   request.set_topology_version(context_.topology->GetVersion());
-  const auto response = co_await client_.Call(kCommitMethod, std::move(request));
+  const auto response = co_await CallCommit(context_.runtime.clock, context_.rpc, client_,
+                                            *context_.topology, route, std::move(request));
   RecordResult(response.status());
   if (!response.ok()) co_return response.status();
   if (response->outcome() == proto::COMMIT_OUTCOME_SUPERSEDED) {

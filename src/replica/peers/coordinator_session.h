@@ -4,7 +4,7 @@
 #include <set>
 #include <vector>
 
-#include "coordinator_client/coordinator_client.h"
+#include "coordinator_client/relay_calls.h"
 #include "replica/state/shard_state.h"
 
 namespace waybill {
@@ -46,7 +46,8 @@ class CoordinatorSession {
 
   // Fills in the sender and the cursor, and applies the reply's edits to shard. After an error the
   // outcome is unknown.
-  Task<StatusOr<proto::CommitOutcome>> SendCommit(ShardState& shard, proto::CommitRequest request);
+  Task<StatusOr<proto::CommitOutcome>> SendCommit(ShardState& shard, proto::CommitRequest request,
+                                                  CommitRoute route = {});
 
   // Asks for a snapshot of a shard that is not on this node. It applies nothing of the reply.
   Task<StatusOr<proto::SyncResponse>> RequestSnapshot(ShardId shard_id) {

@@ -8,6 +8,13 @@ namespace waybill {
 namespace {
 
 constexpr Duration kReplicateTimeout = 2s;
+// A relay that answers probes may still be slow, or cut off from the coordinators. Between these
+// bounds, it has a multiple of the usual latency.
+constexpr Duration kMinHedgeDelay = 60ms;
+constexpr Duration kMaxHedgeDelay = 200ms;
+constexpr int kHedgeFactor = 3;
+// After a late commit. The gateways replace a slow relay in about this time.
+constexpr Duration kDirectCommitDuration = 500ms;
 
 }  // namespace
 
@@ -92,10 +99,8 @@ Task<Status> CommitChain::TryCommit(LinkHandle link) {
                                    std::bind_front(&PeerGroup::NeedsAnotherRack, &peers_))) {
     co_return MakeError(StatusCode::kUnavailable, "too few replicas synced the part");
   }
-  // The requests share a connection, so they arrive in this order. One that does not is repeated.
-  while (link != links_.begin() && !std::prev(link)->is_sent && !std::prev(link)->is_finished) {
-    co_await changed_.Wait();
-  }
+  if (link->trace.attempt_count > 1 || context_.GetTime() < direct_end_time_) link->route = {};
+  while (MayOvertakePredecessor(link)) co_await changed_.Wait();
 
   link->trace.quorum_time = context_.GetTime();
   proto::CommitRequest request;
@@ -106,11 +111,40 @@ Task<Status> CommitChain::TryCommit(LinkHandle link) {
   poll.FillHolders(request);
   link->is_sent = true;
   changed_.NotifyAll();
-  const auto outcome = co_await session_.SendCommit(state_, std::move(request));
+  const auto outcome = co_await SendCommit(std::move(request), link->route);
   link->is_sent = link->is_committed = outcome.ok() && *outcome == proto::COMMIT_OUTCOME_COMMITTED;
+  // The later requests will fail too, and so would any that followed them before their repetition.
+  for (auto later = link; !link->is_committed && later != links_.end(); ++later) {
+    later->is_sent = later->is_committed;
+  }
   if (link->is_committed || !outcome.ok()) co_return outcome.status();
   co_return MakeError(StatusCode::kUnavailable, "the coordinator answered {}",
                       proto::CommitOutcome_Name(*outcome));
+}
+
+// Requests on one route arrive in order, and the direct one is the shortest. A request that does
+// overtake is repeated.
+bool CommitChain::MayOvertakePredecessor(LinkHandle link) const {
+  if (link == links_.begin()) return false;
+  const Link& previous = *std::prev(link);
+  const NodeId relay_node_id = previous.route.relay_node_id;
+  return !previous.is_finished &&
+         (!previous.is_sent || (relay_node_id != 0 && relay_node_id != link->route.relay_node_id));
+}
+
+Task<StatusOr<proto::CommitOutcome>> CommitChain::SendCommit(proto::CommitRequest request,
+                                                             CommitRoute route) {
+  const TimePoint send_time = context_.GetTime();
+  route.hedge_delay =
+      std::clamp(kHedgeFactor * commit_latency_.GetMean(send_time).value_or(Duration()),
+                 kMinHedgeDelay, kMaxHedgeDelay);
+  const auto outcome = co_await session_.SendCommit(state_, std::move(request), route);
+  const TimePoint now = context_.GetTime();
+  if (outcome.ok()) commit_latency_.AddSample(send_time, now);
+  if (route.relay_node_id != 0 && now - send_time >= route.hedge_delay) {
+    direct_end_time_ = now + kDirectCommitDuration;
+  }
+  co_return outcome;
 }
 
 Task<Status> CommitChain::StorePart(std::shared_ptr<const Part> part, LogIndex head_version) {

@@ -8,6 +8,7 @@
 #include "replica/write/commit_trace.h"
 #include "replica/write/row_batch.h"
 #include "replica/write/write_receipts.h"
+#include "runtime/latency_estimate.h"
 
 namespace waybill {
 
@@ -24,6 +25,7 @@ class CommitChain {
     LogIndex head_version = 0;  // Of the manifest against which its rows were checked.
     std::shared_ptr<const Part> part;
     std::vector<WriteReceipts::Receipt> receipts;
+    CommitRoute route;  // Only its first attempt takes a relay.
     CommitTrace trace;
     bool is_sent = false;  // Its commit request is on its way, or has succeeded.
     bool is_committed = false;
@@ -54,6 +56,8 @@ class CommitChain {
 
  private:
   uint64_t ChooseOrderVersion() const;
+  Task<StatusOr<proto::CommitOutcome>> SendCommit(proto::CommitRequest request, CommitRoute route);
+  bool MayOvertakePredecessor(LinkHandle link) const;
   Task<Status> StorePart(std::shared_ptr<const Part> part, LogIndex head_version);
 
   NodeContext& context_;
@@ -62,6 +66,8 @@ class CommitChain {
   PeerGroup& peers_;
   WriteReceipts receipts_{context_.runtime.clock, context_.topology, state_};
   std::list<Link> links_;
+  LatencyEstimate commit_latency_;                // Of the calls to the coordinator, by any route.
+  TimePoint direct_end_time_ = TimePoint::min();  // Until then no commit takes a relay.
   Signal changed_;
   TaskScope votes_;
 };

@@ -16,6 +16,9 @@ constexpr Backoff kCommitBackoff(2ms, 100ms);
 // A writer that has not heard from a coordinator for this long may have been paused and replaced.
 constexpr Duration kMaxManifestAge = 500ms;
 constexpr Duration kSyncTimeout = 2s;
+// A writer commits through a relay until that has sent nothing for this long. It is below the time
+// in which the gateways replace a silent one.
+constexpr Duration kRelayExpiry = 100ms;
 // Added to the deadline of a request whose part is in flight. A failure would only make the client
 // send rows that are about to be stored.
 constexpr Duration kInFlightTimeout = 1500ms;
@@ -34,12 +37,12 @@ GroupCommitter::GroupCommitter(NodeContext& context, ShardState& state, Coordina
 
 void GroupCommitter::Start() { tasks_.Spawn(FormGroups()); }
 
-Task<StatusOr<uint64_t>> GroupCommitter::CommitBatch(std::shared_ptr<RowBatch> batch,
-                                                     LogIndex& checked_version,
-                                                     TimePoint arrival_time, TimePoint deadline,
-                                                     uint64_t write_id) {
+Task<StatusOr<GroupCommitter::InsertedCounts>> GroupCommitter::CommitBatch(
+    std::shared_ptr<RowBatch> batch, LogIndex& checked_version, TimePoint arrival_time,
+    TimePoint deadline, const proto::WriteRequest& request) {
   const auto submission = std::make_shared<Submission>(std::move(batch), checked_version,
-                                                       arrival_time, context_.GetTime(), write_id);
+                                                       arrival_time, context_.GetTime());
+  FollowRelay(request);
   queue_.push_back(submission);
   changed_.NotifyAll();
   Clock& clock = context_.runtime.clock;
@@ -56,12 +59,28 @@ Task<StatusOr<uint64_t>> GroupCommitter::CommitBatch(std::shared_ptr<RowBatch> b
   co_return co_await submission->result.TakeValue();
 }
 
+// Commits through two relays would overtake each other, so a second one waits for the first's
+// expiry.
+void GroupCommitter::FollowRelay(const proto::WriteRequest& request) {
+  if (request.relay_node_id() == 0) return;
+  if (!HasRelay()) route_ = {request.relay_node_id()};
+  if (request.relay_node_id() != route_.relay_node_id) return;
+  relay_time_ = context_.GetTime();
+  if (!request.is_live()) return;
+  route_.relay_tick = std::max(route_.relay_tick, request.relay_tick());
+  has_relay_tick_ = true;
+}
+
+bool GroupCommitter::HasRelay() const { return relay_time_ > context_.GetTime() - kRelayExpiry; }
+
 Task<> GroupCommitter::FormGroups() {
   TimePoint next_start_time = context_.GetTime();
   while (true) {
     while (!CanStartGroup()) co_await changed_.Wait();
-    if (context_.GetTime() < next_start_time) {
-      co_await SleepUntil(context_.runtime.clock, next_start_time);
+    // A relay's ticks replace the writer's own intervals.
+    if (!has_relay_tick_ && context_.GetTime() < next_start_time) {
+      co_await changed_.WaitUntil(context_.runtime.clock, next_start_time,
+                                  [this] { return has_relay_tick_; });
       continue;
     }
     if (const Status status = co_await PrepareToCommit(); !status.ok()) {
@@ -73,6 +92,7 @@ Task<> GroupCommitter::FormGroups() {
       continue;
     }
     if (!CanStartGroup()) continue;
+    const bool is_relay_tick = std::exchange(has_relay_tick_, false);
     SubmissionQueue group = TakeGroup();
     if (group.empty()) {
       co_await changed_.Wait();
@@ -80,6 +100,9 @@ Task<> GroupCommitter::FormGroups() {
     }
     // A full group leaves a backlog, which should not wait for the interval.
     if (queue_.empty()) next_start_time = GetNextStartTime();
+    // Other rows should join the next tick, and not start a group just before it.
+    if (is_relay_tick && queue_.empty())
+      next_start_time += (next_start_time - context_.GetTime()) / 2;
     co_await StartGroup(std::move(group));
   }
 }
@@ -160,7 +183,7 @@ GroupCommitter::SubmissionQueue GroupCommitter::TakeGroup() {
     if (has_room && !checker_.RecheckBatch(batch, submission->checked_version)) {
       submission->result.SetValue(MakeWouldBlockError());
     } else if (batch.GetRows().empty()) {
-      submission->result.SetValue(0);
+      submission->result.SetValue(InsertedCounts(batch.GetSegments().size()));
     } else if (!has_room || chain_.ContainsAnyRow(batch)) {
       queue_.push_back(std::move(submission));
     } else {
@@ -176,6 +199,7 @@ Task<> GroupCommitter::StartGroup(SubmissionQueue group) {
   peers_.BeginCommit(!IsLastWriter());
   // Before the first suspension, while the manifest is the one that TakeGroup checked against.
   const auto link = chain_.AddLink();
+  if (HasRelay()) link->route = route_;
   CommitTrace& trace = link->trace = {.arrival_time = group.front()->arrival_time,
                                       .submission_time = group.front()->submission_time,
                                       .start_time = context_.GetTime()};
@@ -197,9 +221,12 @@ Task<> GroupCommitter::StartGroup(SubmissionQueue group) {
   link->part = built->part;
   link->identity.commit_version = built->commit_version;
   link->order_version = built->order_version;
-  for (size_t index = 0; index < group.size(); ++index) {
-    if (group[index]->write_id == 0 || built->inserted_counts[index] == 0) continue;
-    link->receipts.push_back({group[index]->write_id, built->inserted_counts[index]});
+  auto inserted_count = built->inserted_counts.begin();
+  for (const auto& submission : group) {
+    for (const RowBatch::Segment& segment : submission->batch->GetSegments()) {
+      const uint64_t count = *inserted_count++;
+      if (segment.write_id != 0 && count > 0) link->receipts.push_back({segment.write_id, count});
+    }
   }
   trace.encoding_end_time = trace.quorum_time = context_.GetTime();
   tasks_.Spawn(CommitGroup(std::move(group), link, std::move(built->inserted_counts)));
@@ -225,8 +252,10 @@ Task<> GroupCommitter::CommitGroup(SubmissionQueue group, CommitChain::LinkHandl
     commit_time_ = context_.GetTime();
     slow_commits_.RecordCommit(trace, commit_time_);
     context_.counters.RecordCommit(trace, commit_time_);
-    for (size_t index = 0; index < group.size(); ++index) {
-      group[index]->result.SetValue(inserted_counts[index]);
+    auto first_count = inserted_counts.begin();
+    for (const auto& submission : group) {
+      const auto end = first_count + std::ssize(submission->batch->GetSegments());
+      submission->result.SetValue(InsertedCounts(std::exchange(first_count, end), end));
     }
   } else {
     queue_.insert(queue_.begin(), group.begin(), group.end());

@@ -18,11 +18,15 @@ class GroupCommitter {
 
   void Start();
 
-  // Resolves to the number of rows that the batch inserted. IsWouldBlock means that the batch needs
-  // another DuplicateChecker::CheckBatch. After any other error its rows may still commit.
-  Task<StatusOr<uint64_t>> CommitBatch(std::shared_ptr<RowBatch> batch, LogIndex& checked_version,
-                                       TimePoint arrival_time, TimePoint deadline,
-                                       uint64_t write_id);
+  // For each segment of a batch, the number of rows that it inserted.
+  using InsertedCounts = std::vector<uint64_t>;
+
+  // IsWouldBlock means that the batch needs another DuplicateChecker::CheckBatch. After any other
+  // error its rows may still commit. request is the batch's, and only names its relay.
+  Task<StatusOr<InsertedCounts>> CommitBatch(std::shared_ptr<RowBatch> batch,
+                                             LogIndex& checked_version, TimePoint arrival_time,
+                                             TimePoint deadline,
+                                             const proto::WriteRequest& request);
   WriteReceipts& GetReceipts() { return chain_.GetReceipts(); }
 
   // Starts no part before end_time, unless the replica is retired meanwhile.
@@ -36,11 +40,12 @@ class GroupCommitter {
     LogIndex checked_version = 0;
     TimePoint arrival_time;
     TimePoint submission_time;
-    uint64_t write_id = 0;
-    Future<StatusOr<uint64_t>> result;
+    Future<StatusOr<InsertedCounts>> result;
   };
   using SubmissionQueue = std::deque<std::shared_ptr<Submission>>;
 
+  void FollowRelay(const proto::WriteRequest& request);
+  bool HasRelay() const;
   Task<> FormGroups();
   bool CanStartGroup() const;
   TimePoint GetNextStartTime() const;
@@ -64,6 +69,9 @@ class GroupCommitter {
   SubmissionQueue in_flight_;
   CommitChain chain_;
   SlowCommitLog slow_commits_;
+  CommitRoute route_;
+  TimePoint relay_time_ = TimePoint::min();  // When the relay of route_ last sent a request.
+  bool has_relay_tick_ = false;              // The queue has the live rows of one of its ticks.
   TimePoint pause_end_ = TimePoint::min();
   TimePoint commit_time_ = TimePoint::min();  // When the last commit ended.
   Signal changed_;                            // A batch was submitted, or a commit has ended.

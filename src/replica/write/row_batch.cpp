@@ -30,11 +30,15 @@ std::pair<size_t, const char*> GetArrivalPosition(const SortKey& key) {
 }  // namespace
 
 StatusOr<std::shared_ptr<RowBatch>> RowBatch::Parse(std::string bytes, HashRange hash_range,
-                                                    std::span<const uint64_t> order_versions) {
+                                                    std::span<const uint64_t> order_versions,
+                                                    std::vector<Segment> segments) {
   auto batch = std::make_shared<RowBatch>();
   batch->bytes_ = std::move(bytes);
   ASSIGN_OR_RETURN(batch->rows_, ParseRows(batch->bytes_));
   batch->input_row_count_ = batch->rows_.size();
+  batch->segments_ = std::move(segments);
+  if (batch->segments_.empty()) batch->segments_.push_back({.byte_count = batch->bytes_.size()});
+  RETURN_IF_ERROR(batch->DivideRows());
   if (!order_versions.empty() && order_versions.size() != batch->rows_.size()) {
     return MakeError(StatusCode::kInvalidArgument, "{} rows have {} order_versions",
                      batch->rows_.size(), order_versions.size());
@@ -57,6 +61,13 @@ StatusOr<std::shared_ptr<RowBatch>> RowBatch::Parse(std::string bytes, HashRange
   std::sort(keys.begin(), keys.end(), [](const SortKey& left, const SortKey& right) {
     return left == right ? GetArrivalPosition(left) < GetArrivalPosition(right) : left < right;
   });
+  for (size_t index = 1; index < keys.size(); ++index) {
+    if (keys[index] != keys[index - 1]) continue;
+    const size_t segment_index = batch->FindSegmentIndex(keys[index].row);
+    if (segment_index == batch->FindSegmentIndex(keys[index - 1].row)) {
+      --batch->segments_[segment_index].distinct_row_count;
+    }
+  }
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
 
   batch->rows_.clear();
@@ -69,6 +80,31 @@ StatusOr<std::shared_ptr<RowBatch>> RowBatch::Parse(std::string bytes, HashRange
   }
   std::ranges::sort(batch->keys_, {}, &RowKey::time_us);
   return batch;
+}
+
+// rows_ is still in the order of bytes_.
+Status RowBatch::DivideRows() {
+  auto row = rows_.begin();
+  size_t offset = 0;
+  for (Segment& segment : segments_) {
+    segment.end_offset = offset + segment.byte_count;
+    for (; offset < segment.end_offset && row != rows_.end(); ++segment.input_row_count) {
+      offset += row++->GetBytes().size();
+    }
+    segment.distinct_row_count = segment.input_row_count;
+    if (offset != segment.end_offset) {
+      return MakeError(StatusCode::kInvalidArgument, "a segment ends at byte {}, but no row does",
+                       segment.end_offset);
+    }
+  }
+  if (offset == bytes_.size()) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument, "the segments have {} bytes, but the rows {}",
+                   offset, bytes_.size());
+}
+
+size_t RowBatch::FindSegmentIndex(RowView row) const {
+  const size_t offset = row.GetBytes().data() - bytes_.data();
+  return std::ranges::upper_bound(segments_, offset, {}, &Segment::end_offset) - segments_.begin();
 }
 
 std::optional<uint64_t> RowBatch::FindOrderVersion(RowView row) const {
@@ -153,14 +189,17 @@ StatusOr<GroupPart> BuildGroupPart(const PartIdentity& identity,
                                    std::span<const std::shared_ptr<RowBatch>> batches,
                                    uint64_t first_order_version) {
   std::vector<SortKey> keys;
+  GroupPart group;
+  std::vector<size_t> first_count_indexes;  // For each batch.
   for (size_t index = 0; index < batches.size(); ++index) {
+    first_count_indexes.push_back(group.inserted_counts.size());
+    group.inserted_counts.resize(first_count_indexes.back() + batches[index]->GetSegments().size());
     for (const RowView row : batches[index]->GetRows()) keys.push_back({row.GetHash(), row, index});
   }
   if (batches.size() > 1) {
     std::stable_sort(keys.begin(), keys.end());
     keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   }
-  GroupPart group{.inserted_counts = std::vector<uint64_t>(batches.size())};
   // New rows follow the reinserted ones, which may come from further along the log or the clock.
   uint64_t first_version = first_order_version != 0 ? first_order_version : identity.commit_version;
   for (const auto& batch : batches) {
@@ -181,7 +220,8 @@ StatusOr<GroupPart> BuildGroupPart(const PartIdentity& identity,
     rows.push_back(key.row);
     const std::optional<uint64_t> version = batches[key.batch_index]->FindOrderVersion(key.row);
     order_versions.push_back(version.value_or(first_version));
-    ++group.inserted_counts[key.batch_index];
+    ++group.inserted_counts[first_count_indexes[key.batch_index] +
+                            batches[key.batch_index]->FindSegmentIndex(key.row)];
     if (!version) tie_indexes.push_back(index);
     if (index + 1 < keys.size() && key.hash == keys[index + 1].hash &&
         IsTie(key.row, keys[index + 1].row))

@@ -19,10 +19,25 @@ struct CandidateParts {
 // The rows of one write request. Rows that turn out to be stored already are removed from it.
 class RowBatch {
  public:
+  // The rows of one write. A request from a relay has several.
+  struct Segment {
+    uint64_t write_id = 0;  // As in proto::WriteRequest.
+    size_t byte_count = 0;
+    // Parse sets these.
+    size_t end_offset = 0;
+    size_t input_row_count = 0;
+    size_t distinct_row_count = 0;
+  };
+
   // Checks, sorts and deduplicates the concatenated rows, which must lie within hash_range.
-  // order_versions is as in proto::WriteRequest.
+  // order_versions is as in proto::WriteRequest. Without segments, one has all the rows.
   static StatusOr<std::shared_ptr<RowBatch>> Parse(std::string bytes, HashRange hash_range,
-                                                   std::span<const uint64_t> order_versions = {});
+                                                   std::span<const uint64_t> order_versions = {},
+                                                   std::vector<Segment> segments = {});
+
+  std::span<const Segment> GetSegments() const { return segments_; }
+  // A row that several segments have belongs to the first. row is one of GetRows().
+  size_t FindSegmentIndex(RowView row) const;
 
   // Includes the rows that have been removed.
   size_t GetInputRowCount() const { return input_row_count_; }
@@ -50,9 +65,11 @@ class RowBatch {
   bool HasRowIn(const Part& part) const;
 
  private:
+  Status DivideRows();
   bool HasRowWithin(const ManifestEntry& entry) const;
 
   std::string bytes_;
+  std::vector<Segment> segments_;
   size_t input_row_count_ = 0;
   std::vector<RowView> rows_;
   std::vector<uint64_t> digests_;
@@ -64,7 +81,7 @@ class RowBatch {
 
 struct GroupPart {
   std::shared_ptr<const Part> part;
-  // For each batch, how many of its rows are not in an earlier batch of the group too.
+  // For each segment of each batch, how many of its rows are in no earlier segment of the group.
   std::vector<uint64_t> inserted_counts;
   uint64_t commit_version = 0;
   uint64_t order_version = 0;  // No row has a higher one. 0 unless it is from the clock.

@@ -19,6 +19,8 @@ constexpr Duration kHandoverTimeout = 100ms;
 constexpr Duration kHandoverPollInterval = 5ms;
 constexpr Duration kConfirmTimeout = 500ms;
 constexpr Duration kClientIdleDelay = 1s;
+// A few ticks of a relay.
+constexpr Duration kIdleInterval = 25ms;
 constexpr size_t kMaxInlineBytes = 256 * kKiB;
 // Less than this leaves the groups far from full, so a slow commit is then no sign of overload.
 constexpr size_t kMinBacklogBytes = 2 * kMiB;
@@ -138,9 +140,17 @@ Status Writer::CheckCapacity(size_t byte_count) const {
 Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& request) {
   const TimePoint arrival_time = context_.GetTime();
   const bool is_small = request.rows().size() <= kMaxInlineBytes;
+  const bool is_idle = std::exchange(request_time_, arrival_time) < arrival_time - kIdleInterval &&
+                       request.segments_size() <= 1;
+  std::vector<RowBatch::Segment> segments;
+  for (const proto::WriteSegment& segment : request.segments()) {
+    segments.push_back({segment.write_id(), segment.byte_count()});
+  }
+  if (segments.empty()) segments.push_back({request.write_id(), request.rows().size()});
   auto parse = [rows = std::move(*request.mutable_rows()), versions = request.order_versions(),
-                hash_range = state_.GetHashRange()]() mutable {
-    return RowBatch::Parse(std::move(rows), hash_range, {versions.data(), size_t(versions.size())});
+                segments = std::move(segments), hash_range = state_.GetHashRange()]() mutable {
+    return RowBatch::Parse(std::move(rows), hash_range, {versions.data(), size_t(versions.size())},
+                           std::move(segments));
   };
   CO_ASSIGN_OR_RETURN(
       const std::shared_ptr<RowBatch> batch,
@@ -148,32 +158,29 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
                : co_await RunOnWorker(context_.runtime.workers, Lane::kCompute, std::move(parse)));
 
   CO_RETURN_IF_ERROR(CheckCutoff(*batch));
-  const size_t distinct_row_count = batch->GetRows().size();
+  const size_t segment_count = batch->GetSegments().size();
   LogIndex checked_version = 0;
   std::optional<TimePoint> deadline;
-  StatusOr<uint64_t> inserted_count = MakeWouldBlockError();
-  while (IsWouldBlock(inserted_count.status())) {
+  StatusOr<GroupCommitter::InsertedCounts> inserted_counts = MakeWouldBlockError();
+  while (IsWouldBlock(inserted_counts.status())) {
     CO_RETURN_IF_ERROR(co_await checker_.CheckBatch(batch, checked_version, request.is_live()));
     // Counted from here, so that a long first check is not wasted.
     if (!deadline) deadline = context_.GetTime() + kCommitTimeout;
-    inserted_count = batch->GetRows().empty()
-                         ? 0
-                         : co_await committer_.CommitBatch(batch, checked_version, arrival_time,
-                                                           *deadline, request.write_id());
+    if (batch->GetRows().empty()) {
+      inserted_counts = GroupCommitter::InsertedCounts(segment_count);
+    } else {
+      inserted_counts =
+          co_await committer_.CommitBatch(batch, checked_version, arrival_time, *deadline, request);
+    }
   }
-  CO_RETURN_IF_ERROR(inserted_count.status());
-  WriteReceipts::Lookup receipt;
+  CO_RETURN_IF_ERROR(inserted_counts.status());
+  std::vector<WriteReceipts::Lookup> receipts(segment_count);
   if (!batch->GetStoredHashRange().IsEmpty()) {
-    CO_ASSIGN_OR_RETURN(receipt,
-                        co_await ConfirmDuplicates(*batch, checked_version, request.write_id()));
+    CO_ASSIGN_OR_RETURN(receipts, co_await ConfirmDuplicates(*batch, checked_version));
   }
-  // Also without a stored row, since an earlier attempt may have been in the same commit group.
-  receipt.Merge(committer_.GetReceipts().FindReceipt(request.write_id()));
-  if (*inserted_count == distinct_row_count) receipt.history = Duration::max();
-  // An attempt that commits leaves no row for a later one, so this receipt would be its own.
-  const uint64_t earlier_count = *inserted_count == 0 ? receipt.inserted_count : 0;
+  const bool has_committed = std::ranges::max(*inserted_counts) > 0;
   // The reply to a commit brings the cutoff. Without one, only a recent sync does.
-  if (*inserted_count == 0 && state_.GetCurrentTime() < arrival_time - kMaxCutoffAge) {
+  if (!has_committed && state_.GetCurrentTime() < arrival_time - kMaxCutoffAge) {
     co_return MakeError(StatusCode::kUnavailable,
                         "the writer of shard {} has not heard from a coordinator for {} ms",
                         state_.GetShardId(), kMaxCutoffAge / 1ms);
@@ -181,15 +188,12 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
   CO_RETURN_IF_ERROR(CheckCutoff(*batch));
 
   proto::WriteResponse response;
-  response.set_inserted_count(
-      std::min<uint64_t>(*inserted_count + earlier_count, batch->GetInputRowCount()));
-  response.set_duplicate_count(batch->GetInputRowCount() - response.inserted_count());
-  response.set_earlier_inserted_count(earlier_count);
-  if (response.duplicate_count() > 0 && context_.topology->HasFeature(kReceiptHistoryFeature)) {
-    response.set_receipt_history_us(receipt.history / 1us);
+  for (size_t index = 0; index < segment_count; ++index) {
+    FillCounts(batch->GetSegments()[index], (*inserted_counts)[index], receipts[index],
+               request.segments().empty() ? response : *response.add_segments());
   }
   if (const proto::Shard* const shard = context_.topology->FindShard(state_.GetShardId());
-      shard != nullptr && response.inserted_count() == 0) {
+      shard != nullptr && request.segments().empty() && response.inserted_count() == 0) {
     response.set_holder_digest(ComputeHolderDigest(*context_.topology, *shard));
   }
   const auto token =
@@ -202,7 +206,27 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
   response.set_version(token->index());
   response.set_history_id(token->history_id());
   response.set_writer_node_id(context_.node_id);
+  response.set_is_idle(is_idle);
   co_return response;
+}
+
+void Writer::FillCounts(const RowBatch::Segment& segment, uint64_t inserted_count,
+                        WriteReceipts::Lookup receipt, proto::WriteResponse& response) {
+  if (inserted_count == segment.distinct_row_count) {
+    receipt.history = Duration::max();
+  } else {
+    // Also without a stored row, since an earlier attempt may have been in the same commit group.
+    receipt.Merge(committer_.GetReceipts().FindReceipt(segment.write_id));
+  }
+  // An attempt that commits leaves no row for a later one, so this receipt would be its own.
+  const uint64_t earlier_count = inserted_count == 0 ? receipt.inserted_count : 0;
+  response.set_inserted_count(
+      std::min<uint64_t>(inserted_count + earlier_count, segment.input_row_count));
+  response.set_duplicate_count(segment.input_row_count - response.inserted_count());
+  response.set_earlier_inserted_count(earlier_count);
+  if (response.duplicate_count() > 0 && context_.topology->HasFeature(kReceiptHistoryFeature)) {
+    response.set_receipt_history_us(receipt.history / 1us);
+  }
 }
 
 Status Writer::CheckCutoff(const RowBatch& batch) const {
@@ -212,12 +236,14 @@ Status Writer::CheckCutoff(const RowBatch& batch) const {
 }
 
 // The part that holds a duplicate had two holders when it committed, but may have lost one since.
-Task<StatusOr<WriteReceipts::Lookup>> Writer::ConfirmDuplicates(const RowBatch& batch,
-                                                                LogIndex version,
-                                                                uint64_t write_id) {
+Task<StatusOr<std::vector<WriteReceipts::Lookup>>> Writer::ConfirmDuplicates(const RowBatch& batch,
+                                                                             LogIndex version) {
   proto::ConfirmRowsRequest request;
   request.set_version(version);
-  request.set_write_id(write_id);
+  request.set_write_id(batch.GetSegments().front().write_id);
+  for (const RowBatch::Segment& segment : batch.GetSegments().subspan(1)) {
+    request.add_further_write_ids(segment.write_id);
+  }
   ToProto(batch.GetStoredHashRange(), request.mutable_hash_range());
   ToProto(batch.GetStoredTimeRange(), request.mutable_time_range());
   // The ranges are hulls, so they can span a lost part that has none of the rows.
@@ -227,12 +253,17 @@ Task<StatusOr<WriteReceipts::Lookup>> Writer::ConfirmDuplicates(const RowBatch& 
     }
   }
   // A vote may outlive this call.
-  const auto receipt = std::make_shared<WriteReceipts::Lookup>();
-  const auto record_receipt = [receipt](const proto::HoldResponse& response) {
+  const auto receipts =
+      std::make_shared<std::vector<WriteReceipts::Lookup>>(batch.GetSegments().size());
+  const auto record_receipt = [receipts](const proto::HoldResponse& response) {
+    if (size_t(response.further_inserted_counts_size()) + 1 != receipts->size()) return;
     // Only a holder is known to have seen the commits up to version.
     const uint64_t history_us = response.is_holder() ? response.receipt_history_us() : 0;
-    receipt->Merge(
-        {response.inserted_count(), std::min<uint64_t>(history_us, Duration::max() / 1us) * 1us});
+    const Duration history = std::min<uint64_t>(history_us, Duration::max() / 1us) * 1us;
+    receipts->front().Merge({response.inserted_count(), history});
+    for (int index = 0; index < response.further_inserted_counts_size(); ++index) {
+      (*receipts)[index + 1].Merge({response.further_inserted_counts(index), history});
+    }
   };
   HolderPoll poll(context_.runtime.clock, tasks_);
   poll.AddVote(peers_.MakeOwnVote(WaitUntilRowsHeld(request)));
@@ -243,7 +274,7 @@ Task<StatusOr<WriteReceipts::Lookup>> Writer::ConfirmDuplicates(const RowBatch& 
   }
   if (co_await poll.WaitForQuorum(context_.GetTime() + kCommitTimeout,
                                   std::bind_front(&PeerGroup::NeedsAnotherRack, &peers_))) {
-    co_return *receipt;
+    co_return *receipts;
   }
   co_return MakeError(StatusCode::kUnavailable,
                       "fewer than two replicas of shard {} hold the events that were sent before",

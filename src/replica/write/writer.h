@@ -31,9 +31,12 @@ class Writer {
   Status CheckCapacity(size_t byte_count) const;
   Task<StatusOr<proto::WriteResponse>> WriteRows(proto::WriteRequest& request);
   Status CheckCutoff(const RowBatch& batch) const;
-  // Resolves to what the confirming peers know of an earlier attempt with write_id.
-  Task<StatusOr<WriteReceipts::Lookup>> ConfirmDuplicates(const RowBatch& batch, LogIndex version,
-                                                          uint64_t write_id);
+  // Resolves to what the confirming peers know of an earlier attempt at each segment.
+  Task<StatusOr<std::vector<WriteReceipts::Lookup>>> ConfirmDuplicates(const RowBatch& batch,
+                                                                       LogIndex version);
+  // receipt is what the peers know.
+  void FillCounts(const RowBatch::Segment& segment, uint64_t inserted_count,
+                  WriteReceipts::Lookup receipt, proto::WriteResponse& response);
 
   NodeContext& context_;
   ShardState& state_;
@@ -41,6 +44,7 @@ class Writer {
   DuplicateChecker checker_;
   GroupCommitter committer_;
   TimePoint client_write_time_ = TimePoint::min();
+  TimePoint request_time_ = TimePoint::min();  // Of the last one.
   size_t admitted_bytes_ = 0;
   size_t large_request_bytes_ = 0;        // Part of admitted_bytes_.
   std::list<TimePoint> admission_times_;  // Of the requests in progress, oldest first.

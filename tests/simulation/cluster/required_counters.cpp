@@ -69,6 +69,9 @@ void AddOperationPatterns(bool is_long_run, std::vector<std::string>& patterns) 
 
 std::vector<std::string> ListUnreachedCounters(const CounterMap& counters, uint64_t seed_count) {
   std::vector<std::string> names = {"commit.full_chain",
+                                    "relay.combined_commit",
+                                    "relay.combined_write",
+                                    "relay.replaced",
                                     "log.reordered_append",
                                     "backup.checked",
                                     "merge.lowered_order",

@@ -1,6 +1,6 @@
 #include "simulation/cluster/rpc_observer.h"
 
-#include "rpc/methods.h"
+#include "coordinator_client/relay_calls.h"
 
 namespace waybill {
 namespace {
@@ -51,6 +51,18 @@ class ConnectionObserver {
       calls_[header.call_id] = [this, is_insert, end_call](std::string_view bytes) {
         CountCommitOutcome(is_insert, Parse<proto::CommitResponse>(bytes).outcome());
       };
+    } else if (header.method_id == kWriteMethod.id) {
+      if (Parse<proto::WriteRequest>(payload).segments_size() > 1) {
+        world_.IncrementCounter("relay.combined_write");
+      }
+    } else if (header.method_id == kRelayWriteMethod.id) {
+      if (Parse<proto::RelayWriteRequest>(payload).has_failed_call()) {
+        world_.IncrementCounter("relay.replaced");
+      }
+    } else if (header.method_id == kCommitGroupMethod.id) {
+      if (Parse<proto::CommitGroupRequest>(payload).commits_size() > 1) {
+        world_.IncrementCounter("relay.combined_commit");
+      }
     } else if (header.method_id == kSyncMethod.id) {
       auto request = Parse<proto::SyncRequest>(payload);
       if (request.cursors().empty()) return;

@@ -60,6 +60,10 @@ NodeOptions DrawNodeOptions(Random& random) {
   if (write.group_interval == 30ms) write.commit_tick = 20ms;
   write.max_group_bytes = random.DrawChoice({2 * kKiB, 4 * kMiB});
   write.max_inline_rows = random.DrawChoice<size_t>({4, 2000});
+  if (write.group_interval != 1ms || write.max_inline_rows == 4) {
+    options.relay = {.min_shard_count = 1,
+                     .group_shard_count = write.max_inline_rows == 4 ? 2U : 8U};
+  }
 
   MergePolicy& merge = options.replica.merge;
   merge.insert_merge_delay = random.DrawChoice<Duration>({100ms, 300ms, 1s});

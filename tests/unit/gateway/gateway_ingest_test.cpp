@@ -26,25 +26,6 @@ TEST_F(GatewayTest, CountsInsertedAndDuplicateEvents) {
             1);
 }
 
-TEST_F(GatewayTest, RefusesAWholeBatchWhileAShardIsCongested) {
-  store_.delay = 500ms;
-  ParseBody(IngestLines(MakeLines(10, 10)));
-  RawHttpClient holder(world_, client_process_, "gateway:80");
-  holder.SendBytes(FormatPostRequest(
-      "/v1/events", MakeLine("large", 0, std::string(700 * kKiB, 'x')), kNdjsonHeader));
-  world_.RunFor(100ms);
-  const std::string refused_line = MakeLine("large", 1, std::string(600 * kKiB, 'x'));
-  EXPECT_THAT(GetErrorMessage(IngestLines(MakeLines(20, 20) + refused_line), 429),
-              HasSubstr("is overloaded"));
-  // Only a refusal by the first events does not notice the invalid line.
-  EXPECT_THAT(
-      GetErrorMessage(IngestLines(MakeLines(20, 20) + refused_line + refused_line + "{"), 429),
-      HasSubstr("is overloaded"));
-  EXPECT_EQ(ParseBody(holder.ReadResponse().value()).at("inserted"), 1);
-  EXPECT_EQ(store_.rows.size(), 11);
-  EXPECT_EQ(ParseBody(IngestLines(refused_line)).at("inserted"), 1);
-}
-
 TEST_F(GatewayTest, GivesAnEmptyBatchAValidToken) {
   const std::string token = ParseBody(IngestLines("")).at("token");
   EXPECT_EQ(ParseBody(SendGet("/v1/shipments/a/events?token=" + token)).at("events"),

@@ -70,7 +70,6 @@ class FakeReplica {
   NodeId writer_node_id;
   Duration delay{};
   Status error;
-  bool has_backlog = true;
   Duration receipt_history = 1h;
   std::map<uint64_t, uint64_t> inserted_counts_by_write_id;
   size_t request_count = 0;
@@ -119,7 +118,6 @@ class FakeReplica {
     response.set_version(100 - GetShardIndex(range_.first));
     response.set_receipt_history_us(receipt_history / 1us);
     response.set_writer_node_id(writer_node_id);
-    if (!has_backlog) response.set_service_time_us(delay / 1us);
   }
 
   std::string FindRows(std::string_view shipment_id) const {

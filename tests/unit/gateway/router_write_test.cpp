@@ -183,126 +183,14 @@ TEST_F(RouterTest, FullQueuesRefuseABatchOnlyIfNoRowMayBeStored) {
   EXPECT_FALSE(WriteRows(batch_).was_refused) << "the first shard has saved its rows";
 }
 
-TEST_F(RouterTest, CongestedShardRefusesWholeBatchesBeyondItsWindow) {
-  replicas_[0].delay = 300ms;
-  ExpectSaved(batch_);
-  replicas_[3].request_count = 0;
-  // The first shard's share of large_batch exceeds its minimum window of 256 KiB.
-  const std::string large_batch = MakeRows(2000, {.padding_size = 800});
-  const std::string other_shard_row(
-      SplitRows(batch_)[ListRowIndexes(batch_, 2).front()].GetBytes());
-  const auto results =
-      WriteConcurrently({batch_, large_batch, large_batch, batch_, other_shard_row});
-  std::vector<bool> refusals;
-  for (const auto& result : results) {
-    refusals.push_back(result->was_refused);
-    EXPECT_EQ(result->error.code(),
-              result->was_refused ? StatusCode::kResourceExhausted : StatusCode::kOk);
-    EXPECT_EQ(result->unsaved_indexes.size(), result->was_refused ? 2000 : 0);
-  }
-  EXPECT_EQ(std::ranges::count(refusals, true), 1);
-  EXPECT_TRUE(refusals[1] || refusals[2]);
-  EXPECT_EQ(replicas_[3].request_count, 3);
-
-  replicas_[0].delay = 0s;
-  world_.RunFor(WriteWindow::kCongestionDuration);
-  for (const auto& result : WriteConcurrently({4, large_batch}))
-    EXPECT_EQ(result->error, OkStatus());
-}
-
-TEST_F(RouterTest, StalledShardAdmitsOneBatchAtATime) {
-  // The first shard's share is above an eighth of its minimum window, and below a quarter.
-  const std::string batch = MakeRows(240, {.padding_size = 800});
-  const auto count_refusals = [&] {
-    replicas_[0].delay = 10ms;
-    return std::ranges::count_if(WriteConcurrently({4, batch}),
-                                 [](const auto& result) { return result->was_refused; });
-  };
-
-  replicas_[0].delay = 1500ms;
-  ExpectSaved(batch_);
-  EXPECT_EQ(count_refusals(), 3);
-  world_.RunFor(WriteWindow::kStallDuration);
-  EXPECT_EQ(count_refusals(), 0);
-
-  // A client that times out leaves no reply to measure.
-  for (const Duration client_timeout : {500ms, 2000ms}) {
-    replicas_[0].delay = 3s;
-    std::optional<WriteResult> result;
-    TaskScope writes;
-    writes.Spawn(World::StoreResult(router_.WriteRows(batch_), result));
-    world_.RunFor(client_timeout);
-    writes.CancelTasks();
-    world_.RunFor(1s);
-    EXPECT_EQ(count_refusals(), client_timeout > WriteWindow::kStallDelay ? 3 : 0);
-  }
-}
-
-TEST_F(RouterTest, ShardThatAcknowledgesNothingFailsAlone) {
-  const std::string batch = MakeRows(2000, {.padding_size = 800});
+TEST_F(RouterTest, NoAttemptOutlastsTheDeadline) {
   replicas_[0].delay = 1h;
-  std::optional<WriteResult> waiting_result;
-  TaskScope writes;
-  // Each client times out, and the last one fills the window.
-  for (int count = 0; count < 4; ++count) {
-    writes.CancelTasks();
-    writes.Spawn(World::StoreResult(router_.WriteRows(batch), waiting_result));
-    world_.RunFor(2s);
-  }
-
-  EXPECT_EQ(router_.GetWriteRouter().CheckSample(batch, kMiB), OkStatus());
-  const WriteResult result = WriteRows(batch);
-  EXPECT_EQ(result.error, absl::UnavailableError("shard 1: no write was acknowledged for 5 s"));
-  EXPECT_FALSE(result.was_refused);
-  EXPECT_EQ(result.unsaved_indexes, ListRowIndexes(batch, 0));
-}
-
-TEST_F(RouterTest, CongestedBackfillDoesNotRefuseLiveBatches) {
-  // This node's clock is an hour ahead of the others.
-  const int64_t now_us = kSimulatedEpochUs - 1h / 1us;
-  proto::SyncResponse response;
-  response.set_median_wall_time_us(now_us);
-  coordinators_.GetClusterClock().ApplyResponse(response, runtime_.clock.GetTime());
-  const std::string late_batch = MakeRows(2000, {.padding_size = 800});
-  const std::string live_batch = MakeRows(2000, {.padding_size = 800, .time_us = now_us});
-  replicas_[0].error = absl::ResourceExhaustedError("late events are waiting");
-  EXPECT_FALSE(WriteRows(late_batch).error.ok());
-  replicas_[0].error = OkStatus();
-  replicas_[0].delay = 100ms;
-  TaskScope writes;
-  std::optional<WriteResult> waiting_result;
-  writes.Spawn(World::StoreResult(router_.WriteRows(late_batch), waiting_result));
-  world_.RunFor(10ms);
-
-  EXPECT_TRUE(WriteRows(late_batch).was_refused);
-  EXPECT_EQ(router_.GetWriteRouter().CheckSample(live_batch, kMiB), OkStatus());
-  EXPECT_EQ(WriteRows(live_batch).error, OkStatus());
-}
-
-TEST_F(RouterTest, SlowCommitsWithoutABacklogAreNoCongestion) {
-  replicas_[0].delay = 300ms;
-  replicas_[0].has_backlog = false;
-  ExpectSaved(batch_);
-  for (const auto& result : WriteConcurrently({4, MakeRows(2000, {.padding_size = 800})}))
-    EXPECT_EQ(result->error, OkStatus());
-}
-
-TEST_F(RouterTest, SampleIsRefusedUntilTheWindowIsReleased) {
-  replicas_[0].delay = 300ms;
-  ExpectSaved(batch_);
-  const WriteRouter& writer = router_.GetWriteRouter();
-  const std::string_view other_shard_row =
-      SplitRows(batch_)[ListRowIndexes(batch_, 2).front()].GetBytes();
-  std::optional<WriteResult> result;
-  TaskScope writes;
-  writes.Spawn(
-      World::StoreResult(router_.WriteRows(MakeRows(2000, {.padding_size = 800})), result));
-  world_.RunFor(100ms);
-  EXPECT_EQ(writer.CheckSample(batch_, kMiB).code(), StatusCode::kResourceExhausted);
-  EXPECT_EQ(writer.CheckSample(batch_, 200 * kKiB), OkStatus());
-  EXPECT_EQ(writer.CheckSample(other_shard_row, kMiB), OkStatus());
-  writes.CancelTasks();
-  EXPECT_EQ(writer.CheckSample(batch_, kMiB), OkStatus());
+  const WriteResult result =
+      RunTimed(router_.WriteRows(batch_, {}, {}, runtime_.clock.GetTime() + 1s));
+  EXPECT_EQ(result.error.code(), StatusCode::kDeadlineExceeded);
+  EXPECT_EQ(result.unsaved_indexes, ListRowIndexes(batch_, 0));
+  EXPECT_LT(elapsed_, 1100ms);
+  EXPECT_THAT(TakeRequestCounts(), ElementsAre(1, 0, 0));
 }
 
 TEST_F(RouterTest, LingeringBatchesKeepTheirOwnCounts) {

@@ -33,6 +33,27 @@ TEST(RowBatchTest, RefusesMalformedRowsAndRowsOfAnotherShard) {
   EXPECT_EQ(RowBatch::Parse(rows, {}).status().code(), StatusCode::kInvalidArgument);
 }
 
+TEST(RowBatchTest, CountsARowForTheFirstSegmentThatHasIt) {
+  std::string rows;
+  for (const int64_t time_us : {1, 2, 1, 2, 3, 3, 1}) {
+    AppendRow({.shipment_id = "A", .time_us = time_us}, rows);
+  }
+  const size_t row_size = rows.size() / 7;
+  const auto batch =
+      RowBatch::Parse(rows, {}, {}, {{1, 3 * row_size}, {2, 3 * row_size}, {3, row_size}}).value();
+  std::vector<size_t> distinct_counts;
+  for (const RowBatch::Segment& segment : batch->GetSegments()) {
+    distinct_counts.push_back(segment.distinct_row_count);
+  }
+  EXPECT_THAT(distinct_counts, ElementsAre(2, 2, 1));
+  EXPECT_THAT(MakeGroupPart({1, 1}, {batch}).inserted_counts, ElementsAre(2, 1, 0));
+
+  for (const size_t byte_count : {row_size, rows.size() - 1, rows.size() + row_size}) {
+    EXPECT_EQ(RowBatch::Parse(rows, {}, {}, {{1, byte_count}}).status().code(),
+              StatusCode::kInvalidArgument);
+  }
+}
+
 // Returns the part of a batch of new ties and, if it is set, a row with reinserted_version.
 GroupPart BuildTies(uint64_t first_order_version, std::optional<uint64_t> reinserted_version) {
   std::string rows;

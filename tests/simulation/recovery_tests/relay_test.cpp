@@ -1,0 +1,231 @@
+#include <gmock/gmock.h>
+
+#include <array>
+#include <string_view>
+#include <tuple>
+
+#include "coordinator_client/relay_calls.h"
+#include "simulation/recovery_tests/relay_fixture.h"
+
+namespace waybill {
+namespace {
+
+using RelayTest = RelayFixture;
+
+Task<> CallRepeatedly(Clock& clock, size_t call_count, std::function<void(size_t)> function) {
+  for (size_t index = 0; index < call_count; ++index) {
+    function(index);
+    co_await SleepFor(clock, 10ms);
+  }
+}
+
+TEST_F(RelayTest, CombinesTheWritesAndTheCommitsOfATick) {
+  StartLoad();
+  request_counts_.clear();
+  insert_commit_count_ = 0;
+  world_.RunFor(1s);
+  const size_t tick_count = 1s / 5ms;
+  EXPECT_GT(request_counts_[kRelayWriteMethod.id], 300);
+  EXPECT_LE(request_counts_[kWriteMethod.id], kShardCount * tick_count);
+  EXPECT_LE(request_counts_[kCommitGroupMethod.id], request_counts_[kRelayCommitMethod.id] / 3);
+  EXPECT_EQ(insert_commit_count_, 0);
+  FinishLoad();
+}
+
+TEST_F(RelayTest, IdleClusterBypassesTheRelayUntilItsLoadRises) {
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_EQ(world_.RunTask(WriteRows(GetGateway(0), MakeRows(8))).inserted_count, 8);
+    world_.RunFor(200ms);
+  }
+  EXPECT_EQ(request_counts_[kRelayWriteMethod.id], 1);
+  StartLoad();
+  EXPECT_GT(request_counts_[kRelayWriteMethod.id], 280);
+  FinishLoad();
+}
+
+TEST_F(RelayTest, BatchesOfOneRequestKeepTheirCountsAndTheOrderOfTheirTies) {
+  const std::string shipment_id(SplitRows(MakeRows(1)).front().GetShipmentId());
+  const auto make_ties = [&](std::initializer_list<std::string_view> statuses) {
+    std::string rows;
+    for (const std::string_view status : statuses) {
+      AppendRow({.shipment_id = shipment_id,
+                 .time_us = kSimulatedEpochUs + 1h / 1us,
+                 .presence_mask = GetStringFieldBit(0),
+                 .strings = {status}},
+                rows);
+    }
+    return rows;
+  };
+  StartLoad();
+  const std::array ties = {make_ties({"z", "a", "z"}), make_ties({"m", "a"}), make_ties({"b"})};
+  std::array<std::optional<WriteResult>, ties.size()> results;
+  TaskScope writes;
+  for (size_t index = 0; index < ties.size(); ++index) {
+    writes.Spawn(
+        World::StoreResult(WriteRows(GetGateway(0), ties[index] + MakeRows(4)), results[index]));
+    world_.RunFor(200us);
+  }
+  ASSERT_TRUE(world_.RunUntil([&] { return writes.IsEmpty(); }));
+  std::vector<std::pair<uint64_t, uint64_t>> counts;
+  counts.reserve(results.size());
+  for (const auto& result : results) {
+    counts.emplace_back(result->inserted_count, result->duplicate_count);
+  }
+  EXPECT_EQ(counts, (decltype(counts){{6, 1}, {5, 1}, {5, 0}})) << "wrong count";
+  FinishLoad();
+
+  proto::TimelineRequest request;
+  request.set_shipment_id(shipment_id);
+  request.set_limit(10);
+  request.mutable_options()->set_consistency(proto::CONSISTENCY_STRONG);
+  const auto page = world_.RunTask(SimulatedCluster::CallNode<StatusOr<proto::TimelineResponse>>(
+      GetGateway(0), [request](NodeProgram& program) { return program.ReadTimeline(request); }));
+  EXPECT_EQ(page.value().value().rows(), make_ties({"z", "a", "m", "b"}));
+}
+
+TEST_F(RelayTest, IdempotencyKeyFindsItsReceiptsAfterTheWritersHaveRestarted) {
+  StartLoad();
+  std::vector<std::string> batches;
+  for (uint64_t key = 0; key < 10; ++key) {
+    EXPECT_EQ(world_.RunTask(WriteRows(GetGateway(0), batches.emplace_back(MakeRows(8)), key))
+                  .inserted_count,
+              8);
+  }
+  // A writer without receipts has to ask its peers for that of each segment.
+  Server& writer = GetReplica(1, 0);
+  writer.process.Crash();
+  world_.RunFor(500ms);
+  cluster_.StartServer(writer);
+  world_.RunFor(1s);
+  GetReplica(1, 1).process.Crash();
+  GetReplica(1, 2).process.SetSlowness({.sync_delay = 30ms});
+  world_.RunFor(3s);
+  std::vector<std::optional<WriteResult>> results(batches.size());
+  TaskScope writes;
+  for (uint64_t key = 0; key < batches.size(); ++key) {
+    writes.Spawn(World::StoreResult(WriteRows(GetGateway(1), batches[key], key), results[key]));
+  }
+  ASSERT_TRUE(world_.RunUntil([&] { return writes.IsEmpty(); }));
+  for (const auto& result : results) {
+    EXPECT_EQ(result->inserted_count, 8) << "wrong count";
+    EXPECT_EQ(result->repeated_count, 8) << "wrong count";
+  }
+  FinishLoad();
+}
+
+TEST_F(RelayTest, ShardWithoutQuorumFailsAloneAndDoesNotDelayItsGroup) {
+  load_shard_count_ = kShardCount - 1;
+  StartLoad();
+  const Latencies steady = MeasureLatencies(2s);
+  GetReplica(kShardCount - 1, 1).process.Pause();
+  GetReplica(kShardCount - 1, 2).process.Pause();
+  std::vector<std::optional<WriteResult>> results(200);
+  TaskScope writes;
+  writes.Spawn(CallRepeatedly(cluster_.GetClientClock(), results.size(), [&](size_t index) {
+    writes.Spawn(
+        World::StoreResult(WriteRows(GetGateway(0), MakeRows(kShardCount)), results[index]));
+  }));
+  const Latencies latencies = MeasureLatencies(2s);
+  EXPECT_LE(latencies.p50 / 1us, (steady.p50 + 2ms) / 1us);
+  EXPECT_LE(latencies.longest_wait / 1ms, 150);
+  ASSERT_TRUE(world_.RunUntil([&] { return writes.IsEmpty(); }));
+  for (const auto& result : results) {
+    EXPECT_EQ(result->inserted_count, kShardCount - 1);
+    EXPECT_THAT(result->unsaved_indexes, testing::ElementsAre(kShardCount - 1));
+    EXPECT_FALSE(result->was_refused);
+  }
+}
+
+class SmallClusterTest : public RelayFixture {
+ protected:
+  SmallClusterTest() : RelayFixture(RelayOptions()) {}
+};
+
+TEST_F(SmallClusterTest, HasNoRelay) {
+  StartLoad();
+  FinishLoad();
+  EXPECT_EQ(request_counts_[kRelayWriteMethod.id], 0);
+}
+
+enum class Fault : uint8_t { kCrash, kPause, kCutOff, kCutOffFromCoordinators, kRackPause };
+constexpr auto kFaultNames = std::to_array<std::string_view>(
+    {"Crash", "Pause", "CutOff", "CutOffFromCoordinators", "RackPause"});
+
+class FailedRelayTest : public RelayFixture,
+                        public testing::WithParamInterface<std::tuple<int, bool>> {
+ protected:
+  void SetFault(Fault fault, bool is_active) {
+    Server& relay = GetRelay();
+    if (fault == Fault::kCrash) {
+      is_active ? relay.process.Crash() : cluster_.StartServer(relay);
+    } else if (fault == Fault::kCutOff || fault == Fault::kCutOffFromCoordinators) {
+      SetLinksCut(relay, is_active,
+                  [&](Server& other) { return fault == Fault::kCutOff || !other.IsNode(); });
+    } else {
+      std::vector<Server*> servers = cluster_.GetCoordinators();
+      servers.insert(servers.end(), cluster_.GetNodes().begin(),
+                     cluster_.GetNodes().begin() + ptrdiff_t(scenario_.node_count));
+      for (Server* server : servers) {
+        if (fault == Fault::kPause ? server != &relay : server->rack != relay.rack) continue;
+        is_active ? server->process.Pause() : server->process.Resume();
+      }
+    }
+  }
+};
+
+TEST_P(FailedRelayTest, CostsHalfASecondAndNoCount) {
+  const auto [fault, has_split] = GetParam();
+  StartLoad();
+  TaskScope split;
+  if (has_split) split.Spawn(SplitFirstShard());
+  EXPECT_LE(MeasureLatencies(world_.GetRandom().DrawDuration({20ms, 60ms})).longest_wait / 1ms,
+            500);
+  SetFault(Fault(fault), true);
+  EXPECT_LE(MeasureLatencies(1500ms).longest_wait / 1ms, 500);
+  request_counts_.clear();
+  EXPECT_LE(MeasureLatencies(500ms).longest_wait / 1ms, 150);
+  EXPECT_GT(request_counts_[kRelayWriteMethod.id], 120) << "no relay has taken over";
+  SetFault(Fault(fault), false);
+  EXPECT_LE(MeasureLatencies(3s).longest_wait / 1ms, 500);
+  FinishLoad();
+  EXPECT_EQ(GetNodeRouter(*GetGateway(0).node).GetTopology()->GetMessage().shards_size(),
+            kShardCount + (has_split ? 1 : 0));
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, FailedRelayTest,
+                         testing::Combine(testing::Range(0, int(kFaultNames.size())),
+                                          testing::Bool()),
+                         [](const auto& info) {
+                           return fmt::format("{}{}", kFaultNames[std::get<0>(info.param)],
+                                              std::get<1>(info.param) ? "DuringASplit" : "");
+                         });
+
+using SlownessKind = std::pair<std::string_view, MachineSlowness>;
+constexpr auto kSlownessKinds = std::to_array<SlownessKind>({
+    {"Delay20ms", {.send_delay = 20ms}},
+    {"Delay100ms", {.send_delay = 100ms}},
+    {"Loss", {.loss_probability = 0.03}},
+    {"Bandwidth", {.bytes_per_second = 2'500'000}},
+    {"Disk", {.sync_delay = 100ms}},
+    {"Cpu", {.cpu_share = 1.0 / 7}},
+});
+
+class SlowRelayTest : public RelayFixture, public testing::WithParamInterface<SlownessKind> {};
+
+TEST_P(SlowRelayTest, IsReplaced) {
+  StartLoad();
+  const Latencies steady = MeasureLatencies(5s);
+  GetRelay().process.SetSlowness(GetParam().second);
+  EXPECT_LE(MeasureLatencies(3s).longest_wait / 1ms, 500);
+  const Latencies slow = MeasureLatencies(5s);
+  EXPECT_LE(slow.longest_wait / 1ms, 500);
+  EXPECT_LE(slow.p50 / 1us, steady.p50 * 5 / 4 / 1us);
+  EXPECT_LE(slow.p99 / 1us, steady.p99 * 3 / 2 / 1us);
+  FinishLoad();
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, SlowRelayTest, testing::ValuesIn(kSlownessKinds),
+                         [](const auto& info) { return std::string(info.param.first); });
+
+}  // namespace
+}  // namespace waybill
