@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "runtime/clock.h"
+#include "simulation/world/machine_costs.h"
 #include "simulation/world/random.h"
 
 namespace waybill {
@@ -20,6 +21,15 @@ struct EventOwner {
   // Set from the instant of a crash until its objects are destroyed. It has no effects meanwhile.
   bool is_halted = false;
   bool is_running_job = false;
+  MachineCosts costs;
+  Duration busy_end_time{};  // Of the event loop.
+  Duration event_loop_time{};  // The total that it has been charged.
+};
+
+enum class EventKind : uint8_t {
+  kOrdinary,    // Waits for the event loop of its owner.
+  kTimer,       // As kOrdinary, and Scheduler::DelayTimers applies to it.
+  kConcurrent,  // Runs beside that event loop, or as a part of the event that has scheduled it.
 };
 
 struct EventId {
@@ -39,14 +49,15 @@ class Scheduler {
   Random& GetRandom() { return random_; }
 
   // An event with an owner is held while that owner is paused, and dropped if it crashes.
-  EventId ScheduleAt(Duration time, Callback callback, EventOwner* owner = nullptr);
+  EventId ScheduleAt(Duration time, Callback callback, EventOwner* owner = nullptr,
+ EventKind kind = EventKind::kOrdinary);
   EventId ScheduleAfter(Duration delay, Callback callback, EventOwner* owner = nullptr) {
     return ScheduleAt(elapsed_time_ + delay, std::move(callback), owner);
   }
-  // As ScheduleAt, but DelayTimers applies to the event.
-  EventId ScheduleTimer(Duration time, Callback callback, EventOwner& owner);
   // Adds delay to the EventId of each timer of owner.
   void DelayTimers(const EventOwner& owner, Duration delay);
+  // Keeps the event loop of owner busy for a further duration.
+  void ChargeEventLoop(EventOwner& owner, Duration duration) const;
   void CancelEvent(EventId id);
   void DropEvents(const EventOwner& owner);
   void DropAllEvents();
@@ -71,9 +82,13 @@ class Scheduler {
   struct Event {
     Callback callback;
     EventOwner* owner;
-    bool is_timer = false;
+    EventKind kind;
   };
   using EventQueue = std::map<EventId, Event>;
+
+  void AddToBacklog(EventQueue::node_type event);
+  void DrainBacklog(const EventOwner& owner);
+  void ReleaseBacklogs();
 
   Random random_;
   Duration elapsed_time_{};
@@ -85,6 +100,8 @@ class Scheduler {
   CounterMap counters_;
   EventQueue events_;
   EventQueue held_events_;
+  // The events that wait for a busy event loop. Each entry has a pending call of DrainBacklog.
+  std::map<const EventOwner*, EventQueue> backlogs_;
 };
 
 }  // namespace waybill

@@ -87,6 +87,8 @@ class SimulatedDisk::Handle final : public File {
     if (mode == ReadMode::kBlocking) {
       RETURN_IF_ERROR(AddContext(disk_.options_.read_error, path_));
       RETURN_IF_ERROR(disk_.WaitForDevice(path_));
+      ++disk_.read_count_;
+      disk_.transferred_byte_count_ += output.size();
     } else if (disk_.scheduler_.GetRandom().DrawBool(disk_.options_.would_block_probability)) {
       disk_.scheduler_.IncrementCounter("disk.would_block");
       return MakeWouldBlockError();
@@ -118,6 +120,7 @@ class SimulatedDisk::Handle final : public File {
       return MakeError(StatusCode::kResourceExhausted, "{}: {}", path_, kFullMessage);
     }
     disk_.scheduler_.AddToTrace(bytes);
+    disk_.transferred_byte_count_ += bytes.size();
     inode_->Write(offset, bytes);
     return OkStatus();
   }

@@ -68,6 +68,9 @@ class SimulatedDisk final : public FileSystem {
   DiskOptions& GetOptions() { return options_; }
   uint64_t GetMutationCount() const { return mutation_count_; }
   uint64_t GetSyncCount() const { return sync_count_; }
+  // Of the blocking reads, and for the bytes also of the writes.
+  uint64_t GetReadCount() const { return read_count_; }
+  uint64_t GetTransferredByteCount() const { return transferred_byte_count_; }
   uint64_t GetIoErrorCount() const { return io_error_count_; }
   bool HasHadIoError(const std::string& path) const { return io_error_paths_.contains(path); }
   uint64_t GetRestoreCount() const { return restore_count_; }
@@ -156,6 +159,8 @@ class SimulatedDisk final : public FileSystem {
   uint64_t handle_generation_ = 0;
   uint64_t mutation_count_ = 0;
   uint64_t sync_count_ = 0;
+  uint64_t read_count_ = 0;
+  uint64_t transferred_byte_count_ = 0;
   uint64_t restore_count_ = 0;
   uint64_t io_error_count_ = 0;
   std::set<std::string> io_error_paths_;

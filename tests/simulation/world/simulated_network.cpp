@@ -134,7 +134,7 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
 
   // Runs method at time, unless is_scheduled says that a call is already pending.
   void ScheduleOnce(bool& is_scheduled, Duration time, void (SimulatedStream::*method)(Endpoint&),
-                    Endpoint& endpoint, EventOwner* owner) {
+                    Endpoint& endpoint, EventOwner* owner, EventKind kind = EventKind::kOrdinary) {
     if (std::exchange(is_scheduled, true)) return;
     scheduler_.ScheduleAt(
         time,
@@ -142,13 +142,13 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
           is_scheduled = false;
           (*stream.*method)(endpoint);
         },
-        owner);
+        owner, kind);
   }
 
   void ScheduleWrite(Endpoint& endpoint) {
     if (endpoint.is_closed) return;
     ScheduleOnce(endpoint.is_write_scheduled, {}, &SimulatedStream::Write, endpoint,
-                 &endpoint.host->owner_);
+                 &endpoint.host->owner_, EventKind::kConcurrent);
   }
 
   void ScheduleRead(Endpoint& endpoint) {
@@ -160,6 +160,11 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
   void ScheduleTransmission(Endpoint& sender, Duration time) {
     ScheduleOnce(sender.is_transmission_scheduled, time, &SimulatedStream::Transmit, sender,
                  nullptr);
+  }
+
+  void ChargeSocketCall(const Endpoint& endpoint, size_t byte_count) {
+    EventOwner& owner = endpoint.host->owner_;
+    scheduler_.ChargeEventLoop(owner, owner.costs.socket_call + int64_t(byte_count) * owner.costs.socket_byte);
   }
 
   void Write(Endpoint& endpoint) {
@@ -187,6 +192,7 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
       SendPacket(endpoint, PacketKind::kData, endpoint.send_queue.substr(offset, packet_size));
       offset += packet_size;
     }
+    if (size > 0) ChargeSocketCall(endpoint, size);
     endpoint.unread_byte_count += size;
     endpoint.send_queue.erase(0, size);
   }
@@ -315,6 +321,7 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
       peer.unread_byte_count -= bytes.size();
       if (peer.is_blocked) ScheduleWrite(peer);
       if (endpoint.close_cause) ScheduleRead(endpoint);
+      ChargeSocketCall(endpoint, bytes.size());
       endpoint.handler->HandleData(bytes);
     } else if (endpoint.close_cause) {
       Close(endpoint);

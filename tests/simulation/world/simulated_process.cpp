@@ -113,7 +113,7 @@ TimerId SimulatedProcess::StartTimer(TimePoint deadline, Callback callback) {
   const Duration time(int64_t(std::min<__int128>((uptime_ns * kMillion + rate_ppm - 1) / rate_ppm,
                                                  (TimePoint::max() - clock_origin_).count() / 2)));
   const EventId id =
-      scheduler_.ScheduleTimer(time + stopped_duration_, std::move(callback), owner_);
+      scheduler_.ScheduleAt(time + stopped_duration_, std::move(callback), &owner_, EventKind::kTimer);
   return {clock_origin_ + (id.time - stopped_duration_), id.sequence};
 }
 
@@ -124,10 +124,15 @@ void SimulatedProcess::CancelTimer(TimerId timer) {
 void SimulatedProcess::SubmitJob(Lane lane, Callback work, Callback on_done) {
   auto run_job = [this, lane, work = std::move(work), on_done = std::move(on_done)]() mutable {
     const uint64_t initial_sync_count = disk_.GetSyncCount();
+    const uint64_t initial_read_count = disk_.GetReadCount();
+    const uint64_t initial_byte_count = disk_.GetTransferredByteCount();
     owner_.is_running_job = true;
     work();
     owner_.is_running_job = false;
-    Duration delay = DrawJobDelay(lane);
+    const uint64_t operation_count =
+        disk_.GetSyncCount() - initial_sync_count + disk_.GetReadCount() - initial_read_count;
+    Duration delay = DrawJobDelay(lane) +
+                     ChargeJob(operation_count, disk_.GetTransferredByteCount() - initial_byte_count);
     for (uint64_t index = initial_sync_count; index < disk_.GetSyncCount(); ++index) {
       delay +=
           scheduler_.GetRandom().DrawDuration(worker_options_.sync_delay) + slowness_.sync_delay;
@@ -135,7 +140,21 @@ void SimulatedProcess::SubmitJob(Lane lane, Callback work, Callback on_done) {
     PostEvent([work = std::move(work), on_done = std::move(on_done)]() mutable { on_done(); },
               delay);
   };
-  PostEvent(std::move(run_job), DrawJobDelay(lane));
+  scheduler_.ScheduleAt(scheduler_.GetElapsedTime() + DrawJobDelay(lane), std::move(run_job),
+                        &owner_, EventKind::kConcurrent);
+}
+
+Duration SimulatedProcess::ChargeJob(uint64_t operation_count, uint64_t byte_count) {
+  const MachineCosts& costs = owner_.costs;
+  const Duration now = scheduler_.GetElapsedTime();
+  core_busy_end_times_.resize(costs.worker_core_count);
+  Duration& core_time = *std::ranges::min_element(core_busy_end_times_);
+  core_time = std::max(core_time, now) + costs.job + int64_t(byte_count) * costs.job_byte;
+  if (operation_count == 0 && byte_count == 0) return core_time - now;
+  disk_busy_end_time_ = std::max(disk_busy_end_time_, core_time) +
+                        int64_t(operation_count) * costs.disk_operation +
+                        int64_t(byte_count) * costs.disk_byte;
+  return disk_busy_end_time_ - now;
 }
 
 Duration SimulatedProcess::DrawJobDelay(Lane lane) {
@@ -165,6 +184,8 @@ void SimulatedProcess::Terminate(std::optional<UnsyncedData> power_loss) {
   scheduler_.DropEvents(owner_);
   owner_.is_halted = false;
   owner_.is_paused = false;
+  owner_.busy_end_time = disk_busy_end_time_ = {};
+  core_busy_end_times_.clear();
 }
 
 }  // namespace waybill

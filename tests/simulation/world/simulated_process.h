@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "runtime/runtime.h"
 #include "simulation/world/scheduler.h"
@@ -64,6 +65,11 @@ class SimulatedProcess final : private Clock, private WorkerPool {
   void StartRandomPauses(Duration mean_interval, DurationRange durations);
   // It outlasts crashes.
   void SetSlowness(const MachineSlowness& slowness);
+  // They outlast crashes too.
+  void SetCosts(const MachineCosts& costs) { owner_.costs = costs; }
+  // For work that the simulation omits, such as parsing a request.
+  void ChargeEventLoop(Duration duration) { scheduler_.ChargeEventLoop(owner_, duration); }
+  Duration GetEventLoopTime() const { return owner_.event_loop_time; }
   const MachineSlowness& GetSlowness() const { return slowness_; }
 
   // Each crash calls handler, which destroys the process's objects; their destructors have no
@@ -94,6 +100,8 @@ class SimulatedProcess final : private Clock, private WorkerPool {
   void PauseFor(Duration duration);
   void ThrottleCpu();
   Duration DrawJobDelay(Lane lane);
+  // Returns the time until a job that starts now has had a core and then the disk.
+  Duration ChargeJob(uint64_t operation_count, uint64_t byte_count);
   void Terminate(std::optional<UnsyncedData> power_loss);
 
   Scheduler& scheduler_;
@@ -111,6 +119,8 @@ class SimulatedProcess final : private Clock, private WorkerPool {
   ClockOptions clock_options_;
   mutable TimePoint last_reading_;
   Duration wall_clock_error_{};
+  std::vector<Duration> core_busy_end_times_;
+  Duration disk_busy_end_time_{};
   uint64_t crash_count_ = 0;
   std::function<void()> crash_handler_;
 };
