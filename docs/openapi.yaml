@@ -227,6 +227,7 @@ paths:
                       rows:
                         type: array
                         items: {type: object, description: A member for each group key and aggregate.}
+                      warnings: {$ref: "#/components/schemas/Warnings"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/export:
@@ -969,7 +970,7 @@ components:
       description: |
         400 for invalid input or a refused change; 401 for a missing, unknown or revoked key; 403
         for too low a role or a foreign web origin; 404, 405, 408, 409, 413, 415, 431, 500 and 501
-        as in HTTP. 429 and 503 are retryable.
+        as in HTTP. 429 and 503 are retryable, except for the timeout of a query.
       headers:
         Retry-After: {$ref: "#/components/headers/Retry-After"}
       content:
@@ -1129,6 +1130,11 @@ components:
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         next_cursor: {type: string, description: Present if more events remain.}
+        warnings: {$ref: "#/components/schemas/Warnings"}
+    Warnings:
+      type: array
+      items: {type: string}
+      description: Of a query without values, one for each field name that may be misspelt.
     Condition:
       description: A value, null for an absent field, a list of those, a range, a negation, or a test of one array element.
       anyOf:

@@ -255,6 +255,25 @@ groups:
           summary: "{{ $value | humanizePercentage }} of the {{ $labels.endpoint }} requests are refused with 429."
           runbook: Find the limit in waybill_write_refusals_total and waybill_http_resource_usage. Split a hot shard, or add nodes.
 
+      - alert: WaybillEventsRejected
+        expr: >
+          sum by (job) (rate(waybill_events_total{outcome="rejected"}[5m]))
+          / sum by (job) (rate(waybill_events_total[5m])) > 0.001
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the events are invalid, and are not stored."
+          runbook: Search the nodes' logs for `rejected invalid events`, which names the field. Correct the producer, and send its rejects again.
+
+      - alert: WaybillBatchesInvalid
+        expr: >
+          sum by (job) (rate(waybill_http_requests_total{endpoint="ingest", code=~"400|413|415"}[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A producer keeps sending batches that are refused as invalid.
+          runbook: Search the nodes' logs for `refused an invalid batch`. The producer's responses have the cause.
+
       - alert: WaybillIngestSlow
         expr: >
           histogram_quantile(0.99, sum without (instance, rack)

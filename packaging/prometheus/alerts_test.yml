@@ -249,3 +249,18 @@ tests:
       - expr: *firing
         eval_time: 110m
         exp_samples: [{labels: '{alertname="WaybillBackupOverdue"}', value: 1}]
+
+  - name: a lasting stream of invalid events or batches alerts, and a single one does not
+    interval: 1m
+    input_series:
+      - *cluster_view
+      - {series: 'waybill_events_total{job="waybill", instance="n", outcome="inserted"}', values: 0+1000x60}
+      - {series: 'waybill_events_total{job="waybill", instance="n", outcome="rejected"}', values: 0x2 100x20 100+10x38}
+      - {series: 'waybill_http_requests_total{job="waybill", instance="n", endpoint="ingest", code="400"}', values: 0x2 1x20 1+1x38}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 15m, exp_samples: []}
+      - expr: *firing
+        eval_time: 45m
+        exp_samples:
+          - {labels: '{alertname="WaybillEventsRejected"}', value: 1}
+          - {labels: '{alertname="WaybillBatchesInvalid"}', value: 1}

@@ -42,6 +42,13 @@ size_t FindFieldIndex(std::string_view key, size_t expected_index) {
   return index;
 }
 
+// A longer number is more likely an id that has lost its name.
+bool IsRowNumber(std::string_view cell) {
+  constexpr size_t kMaxDigitCount = 9;
+  return cell.size() <= kMaxDigitCount && (cell == "0" || !cell.starts_with('0')) &&
+         std::ranges::all_of(cell, absl::ascii_isdigit);
+}
+
 Status ReadDouble(const JsonValue& value, double& number) {
   if (const auto parsed = ParseJsonDouble(value.token)) {
     number = *parsed;
@@ -49,6 +56,37 @@ Status ReadDouble(const JsonValue& value, double& number) {
   }
   return MakeTypeError(
       ParseJsonNumber(value.token) ? "a number within the range of a double" : "a number", value);
+}
+
+// Gives the digits of an integer. An exponent usually means that the sender rounded it to a double.
+Status ReadText(JsonReader& reader, JsonValue& value, std::string_view& text) {
+  if (value.IsString()) return reader.ReadString(value, text);
+  const auto number = ParseJsonNumber(value.token);
+  if (!number || number->exponent ||
+      number->fraction_digits.find_first_not_of('0') != std::string_view::npos) {
+    return MakeTypeError("a string or an integer without an exponent", value);
+  }
+  text = value.token.substr(0, value.token.find('.'));
+  if (text == "-0") text.remove_prefix(1);
+  return OkStatus();
+}
+
+// A number that is written as a double, with more digits than one holds, has been rounded.
+std::string_view GetIdSpelling(const JsonValue& value, std::string_view text) {
+  return !value.IsString() && text.size() > std::numeric_limits<double>::digits10 ? value.token
+                                                                                  : text;
+}
+
+// A string has no stated decimal mark, so a weight of "1.250" is as ambiguous as in CSV.
+Status ReadQuotedDouble(JsonReader& reader, JsonValue& value, size_t field_index, double& number) {
+  std::string_view text;
+  RETURN_IF_ERROR(reader.ReadString(value, text));
+  if (!ParseJsonDouble(text)) return MakeTypeError("a number", value);
+  if (ParseCsvNumber(text, field_index, DecimalMark::kUnstated, number).ok()) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{} is ambiguous: the point may be a decimal or a thousands separator; send the "
+                   "number without quotes",
+                   QuoteText(text));
 }
 
 }  // namespace
@@ -74,18 +112,7 @@ Status ValidateShipmentId(std::string_view shipment_id) {
 }
 
 Status ReadShipmentId(JsonReader& reader, JsonValue& value, std::string_view& shipment_id) {
-  if (value.IsString()) {
-    RETURN_IF_ERROR(reader.ReadString(value, shipment_id));
-    return ValidateShipmentId(shipment_id);
-  }
-  // An exponent usually means that the sender rounded the id to a double.
-  const auto number = ParseJsonNumber(value.token);
-  if (!number || number->exponent ||
-      number->fraction_digits.find_first_not_of('0') != std::string_view::npos) {
-    return MakeTypeError("a string or an integer without an exponent", value);
-  }
-  shipment_id = value.token.substr(0, value.token.find('.'));
-  if (shipment_id == "-0") shipment_id.remove_prefix(1);
+  RETURN_IF_ERROR(ReadText(reader, value, shipment_id));
   return ValidateShipmentId(shipment_id);
 }
 
@@ -112,7 +139,8 @@ Status EventParser::ParseCells(const CsvHeader& header, std::span<const std::str
   for (const CsvColumn& column : header.columns) {
     const std::string_view cell = cells[column.cell_index];
     if (column.name.empty()) {
-      if (cell.empty()) continue;
+      // pandas and R write the numbers of the rows there.
+      if (cell.empty() || (column.cell_index == 0 && IsRowNumber(cell))) continue;
       return MakeError(StatusCode::kInvalidArgument,
                        "column {} has the value {}, but no name in the CSV header",
                        column.cell_index + 1, QuoteText(cell));
@@ -157,20 +185,20 @@ Status EventParser::ReadField(std::string_view key, JsonValue& value) {
 Status EventParser::ReadKnownField(size_t field_index, JsonValue& value) {
   if (field_index == kShipmentIdIndex) {
     RETURN_IF_ERROR(ReadShipmentId(reader_, value, fields_.shipment_id));
-    // A number that is written as a double, with more digits than one holds, has been rounded.
-    const bool is_long_number =
-        !value.IsString() && fields_.shipment_id.size() > std::numeric_limits<double>::digits10;
-    return CheckId(field_index, is_long_number ? value.token : fields_.shipment_id);
+    return CheckId(field_index, GetIdSpelling(value, fields_.shipment_id));
   }
   if (field_index == kEventTimeIndex) return ReadEventTime(value);
   if (field_index < kFirstNumberIndex) {
     fields_.presence_mask |= GetStringFieldBit(field_index - kFirstStringIndex);
     std::string_view& text = fields_.strings[field_index - kFirstStringIndex];
-    RETURN_IF_ERROR(reader_.ReadString(value, text));
-    return CheckId(field_index, text);
+    RETURN_IF_ERROR(value.IsString() ? reader_.ReadString(value, text)
+                                     : ReadText(reader_, value, text));
+    return CheckId(field_index, GetIdSpelling(value, text));
   }
   fields_.presence_mask |= GetNumberFieldBit(field_index - kFirstNumberIndex);
-  return ReadDouble(value, fields_.numbers[field_index - kFirstNumberIndex]);
+  double& number = fields_.numbers[field_index - kFirstNumberIndex];
+  return value.IsString() ? ReadQuotedDouble(reader_, value, field_index, number)
+                          : ReadDouble(value, number);
 }
 
 Status EventParser::ReadEventTime(JsonValue& value) {
@@ -233,10 +261,10 @@ Status EventParser::ReadLiteralCell(const CsvColumn& column, std::string_view ce
 }
 
 Status EventParser::SetEventTime(std::string_view text) {
-  ASSIGN_OR_RETURN(fields_.time_us, ParseTimestamp(text, time_zone_, &local_times_));
+  ASSIGN_OR_RETURN(fields_.time_us, ParseInputTime(text, time_zone_, &local_times_));
   const auto has_time = [this](TimeRange range) { return range.Contains(fields_.time_us); };
   // Only a local time fails to parse without a zone.
-  if (std::ranges::any_of(changed_times_, has_time) && !ParseTimestamp(text).ok()) [[unlikely]] {
+  if (std::ranges::any_of(changed_times_, has_time) && !ParseInputTime(text).ok()) [[unlikely]] {
     return MakeError(
         StatusCode::kInvalidArgument,
         "{} may have had another UTC offset in timezone {} before a tzdata update, so the "

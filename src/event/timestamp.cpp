@@ -111,6 +111,22 @@ std::optional<CivilTime> ParseCivilTime(std::string_view text) {
   return time;
 }
 
+// Reads the further spellings of ParseInputTime.
+std::optional<CivilTime> ParseCivilTimeVariant(std::string_view text) {
+  constexpr size_t kMinuteEnd = kDateAndTimeSize - 3;
+  if (text.size() < kMinuteEnd) return std::nullopt;
+  const size_t local_size =
+      std::min(text.find_first_not_of(":.,0123456789", kMinuteEnd), text.size());
+  std::string standard_text(text.substr(0, local_size));
+  if (local_size == kMinuteEnd) standard_text += ":00";
+  std::ranges::replace(standard_text, ',', '.');
+  std::string_view zone = text.substr(local_size);
+  if (zone.size() > 1 && zone.starts_with(' ')) zone.remove_prefix(1);
+  const bool is_utc = zone == "UTC" || zone == "GMT" || zone == "+0000 UTC";
+  if (!is_utc && !zone.empty() && !ParseOffsetSeconds(zone)) return std::nullopt;
+  return ParseCivilTime(standard_text.append(is_utc ? "Z" : zone));
+}
+
 StatusOr<int64_t> ResolveLocalSeconds(std::string_view text, int64_t local_seconds,
                                       const std::optional<absl::TimeZone>& time_zone) {
   if (!time_zone) {
@@ -161,6 +177,22 @@ char* StoreDigitPair(char* destination, uint32_t value) {
   return destination + 2;
 }
 
+StatusOr<int64_t> ResolveTime(std::string_view text, const std::optional<CivilTime>& time,
+                              const std::optional<absl::TimeZone>& time_zone,
+                              TimeCover* local_times) {
+  if (!time) return ParseEpochMilliseconds(text);
+  int64_t seconds = time->local_seconds - time->offset_seconds.value_or(0);
+  if (!time->offset_seconds) {
+    ASSIGN_OR_RETURN(seconds, ResolveLocalSeconds(text, time->local_seconds, time_zone));
+  }
+  const int64_t time_us = seconds * kMicrosecondsPerSecond + time->fraction_us;
+  if (!kFourDigitYearRange.Contains(time_us)) {
+    return MakeTimestampError(text, "is outside the years 0000 to 9999 in UTC");
+  }
+  if (!time->offset_seconds && local_times != nullptr) local_times->AddTime(time_us);
+  return time_us;
+}
+
 }  // namespace
 
 StatusOr<absl::TimeZone> LoadTimeZone(std::string_view name) {
@@ -176,18 +208,28 @@ StatusOr<absl::TimeZone> LoadTimeZone(std::string_view name) {
 StatusOr<int64_t> ParseTimestamp(std::string_view text,
                                  const std::optional<absl::TimeZone>& time_zone,
                                  TimeCover* local_times) {
-  const auto time = ParseCivilTime(text);
-  if (!time) return ParseEpochMilliseconds(text);
-  int64_t seconds = time->local_seconds - time->offset_seconds.value_or(0);
-  if (!time->offset_seconds) {
-    ASSIGN_OR_RETURN(seconds, ResolveLocalSeconds(text, time->local_seconds, time_zone));
-  }
-  const int64_t time_us = seconds * kMicrosecondsPerSecond + time->fraction_us;
-  if (!kFourDigitYearRange.Contains(time_us)) {
-    return MakeTimestampError(text, "is outside the years 0000 to 9999 in UTC");
-  }
-  if (!time->offset_seconds && local_times != nullptr) local_times->AddTime(time_us);
-  return time_us;
+  return ResolveTime(text, ParseCivilTime(text), time_zone, local_times);
+}
+
+StatusOr<int64_t> ParseInputTime(std::string_view text,
+                                 const std::optional<absl::TimeZone>& time_zone,
+                                 TimeCover* local_times) {
+  std::optional<CivilTime> time = ParseCivilTime(text);
+  if (!time) time = ParseCivilTimeVariant(text);
+  return ResolveTime(text, time, time_zone, local_times);
+}
+
+StatusOr<int64_t> ParseTimeBound(std::string_view text,
+                                 const std::optional<absl::TimeZone>& time_zone,
+                                 TimeCover* local_times) {
+  const std::string midnight_text = fmt::format("{}T00:00:00", text);
+  const auto local_seconds =
+      midnight_text.size() == kDateAndTimeSize ? ParseLocalSeconds(midnight_text) : std::nullopt;
+  if (!local_seconds) return ParseInputTime(text, time_zone, local_times);
+  const absl::Time start = absl::FromCivil(absl::CivilSecond(1970) + *local_seconds,
+                                           time_zone.value_or(absl::UTCTimeZone()));
+  if (time_zone && local_times != nullptr) local_times->AddTime(absl::ToUnixMicros(start));
+  return absl::ToUnixMicros(start);
 }
 
 char* StoreTimestamp(char* destination, int64_t time_us) {

@@ -26,6 +26,16 @@ StatusOr<int64_t> ParseTimestamp(std::string_view text,
                                  const std::optional<absl::TimeZone>& time_zone = std::nullopt,
                                  TimeCover* local_times = nullptr);
 
+// The same for a client's time, which may also lack its seconds, have a decimal comma or a space
+// before its offset, or end with UTC or GMT. Queries read stored text only with ParseTimestamp.
+StatusOr<int64_t> ParseInputTime(std::string_view text,
+                                 const std::optional<absl::TimeZone>& time_zone = std::nullopt,
+                                 TimeCover* local_times = nullptr);
+// The same, and a date alone is the first instant of that day in time_zone, or else in UTC.
+StatusOr<int64_t> ParseTimeBound(std::string_view text,
+                                 const std::optional<absl::TimeZone>& time_zone = std::nullopt,
+                                 TimeCover* local_times = nullptr);
+
 // Stores kTimestampSize bytes, such as 2026-03-05T13:18:00.000000Z. Returns the address after them.
 char* StoreTimestamp(char* destination, int64_t time_us);
 std::string FormatTimestamp(int64_t time_us);

@@ -6,6 +6,7 @@
 #include "event/json_text.h"
 #include "gateway/auth/audit_log.h"
 #include "gateway/gateway_metrics.h"
+#include "gateway/media_types.h"
 #include "gateway/routes.h"
 
 namespace waybill {
@@ -49,7 +50,9 @@ std::optional<ServerResponse> CheckBodyFormat(const Route& route, EndpointCall& 
   const std::string_view name =
       TrimTrailingWhitespace(content_type.substr(0, content_type.find(';')));
   const auto match = std::ranges::find_if(
-      route.media_types, [name](std::string_view accepted) { return iequals(name, accepted); });
+      route.media_types, [type = ResolveMediaType(name)](std::string_view accepted) {
+        return iequals(type, accepted);
+      });
   if (match == route.media_types.end()) {
     return MakeErrorResponse(
         415, fmt::format("Content-Type {}; accepted: {} (with curl, add -H 'Content-Type: {}')",

@@ -109,14 +109,21 @@ StatusOr<std::optional<int64_t>> Parameters::GetTime(
     std::string_view name, const std::optional<absl::TimeZone>& time_zone) const {
   const std::string* const text = FindValue(name);
   if (text == nullptr) return std::nullopt;
-  const auto time_us = ParseTime(RestorePlusSigns(*text, kDatePrefixSize), time_zone);
+  const bool has_real_spaces = ParseTimeBound(*text).ok();
+  const auto time_us =
+      ParseBound(has_real_spaces ? *text : RestorePlusSigns(*text, kDatePrefixSize), time_zone);
   if (!time_us.ok()) return AddContext(time_us.status(), fmt::format("parameter \"{}\"", name));
   return *time_us;
 }
 
 StatusOr<int64_t> Parameters::ParseTime(std::string_view text,
                                         const std::optional<absl::TimeZone>& time_zone) const {
-  return ParseTimestamp(text, time_zone, &local_times_);
+  return ParseInputTime(text, time_zone, &local_times_);
+}
+
+StatusOr<int64_t> Parameters::ParseBound(std::string_view text,
+                                         const std::optional<absl::TimeZone>& time_zone) const {
+  return ParseTimeBound(text, time_zone, &local_times_);
 }
 
 }  // namespace waybill

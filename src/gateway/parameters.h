@@ -44,6 +44,9 @@ class Parameters {
   // As ParseTimestamp, for a time elsewhere in the request.
   StatusOr<int64_t> ParseTime(std::string_view text,
                               const std::optional<absl::TimeZone>& time_zone) const;
+  // The same, but a date alone is valid too.
+  StatusOr<int64_t> ParseBound(std::string_view text,
+                               const std::optional<absl::TimeZone>& time_zone) const;
   // The times without an offset that those two have resolved. Gateway verifies them.
   const TimeCover& GetLocalTimes() const { return local_times_; }
 

@@ -209,7 +209,9 @@ Status ResolveAmbiguousTimeCondition(const Parameters& parameters, proto::Condit
 Status ResolveTimeCondition(const Parameters& parameters, proto::Condition& condition) {
   ASSIGN_OR_RETURN(const auto time_zone, parameters.GetTimeZone());
   const auto convert_cell = [&](std::string& cell) -> Status {
-    ASSIGN_OR_RETURN(const int64_t time_us, parameters.ParseTime(cell, time_zone));
+    ASSIGN_OR_RETURN(const int64_t time_us, condition.cells().empty()
+                                                ? parameters.ParseBound(cell, time_zone)
+                                                : parameters.ParseTime(cell, time_zone));
     cell = EncodeTimeCell(time_us);
     return OkStatus();
   };

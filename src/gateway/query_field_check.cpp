@@ -9,6 +9,7 @@
 #include <set>
 #include <string>
 
+#include "event/event_parser.h"
 #include "event/json_text.h"
 #include "query/field_path.h"
 #include "query/query_limits.h"
@@ -111,7 +112,59 @@ Task<Status> CheckNames(QueryRouter& queries, const QueryBody& body, NameErrors 
   co_return FindRefusal(names, present_fields);
 }
 
+NameErrors ListExtraFieldNames(const QueryBody& body) {
+  NameErrors names;
+  const auto add_name = [&](const std::string& name) {
+    if (!name.empty() && FindEventField(absl::AsciiStrToLower(name)) == kExtraFieldIndex &&
+        !TimeBuckets::IsUnitName(name, body.filter.matching())) {
+      names[name] = OkStatus();
+    }
+  };
+  for (const auto& condition : body.filter.conditions()) add_name(condition.field());
+  for (const auto& condition : body.filter.latest().conditions()) add_name(condition.field());
+  if (!body.grouping) return names;
+  for (const auto& aggregate : body.grouping->aggregates()) add_name(aggregate.field());
+  for (const std::string& key : body.grouping->keys()) add_name(key);
+  return names;
+}
+
 }  // namespace
+
+Task<std::vector<std::string>> ListFieldWarnings(Router& router, const QueryBody& body,
+                                                 Duration timeout) {
+  constexpr size_t kSampleRowCount = 100;
+  constexpr Duration kMaxSampleTimeout = 1s;
+  timeout = std::min(timeout / 4, kMaxSampleTimeout);
+  std::vector<std::string> warnings;
+  const NameErrors names = ListExtraFieldNames(body);
+  if (names.empty()) co_return warnings;
+  QueryRouter& queries = router.GetQueryRouter();
+  proto::ScanRequest scan;
+  *scan.mutable_options() = body.options;
+  scan.mutable_filter()->set_matching(body.filter.matching());
+  scan.set_is_descending(true);
+  scan.set_max_row_count(kSampleRowCount);
+  scan.set_max_byte_count(kMiB);
+  const auto page = co_await queries.ReadPage(scan, timeout);
+  if (!page.ok() || (*page)->GetRows().empty()) co_return warnings;
+  const auto& rows = (*page)->GetRows();
+  proto::AggregateRequest request;
+  *request.mutable_options() = body.options;
+  ToProto(TimeRange{RowView(rows.rbegin()->second.data()).GetTime(),
+                    RowView(rows.begin()->second.data()).GetTime()},
+          request.mutable_options()->mutable_time_range());
+  request.mutable_filter()->set_matching(body.filter.matching());
+  request.mutable_grouping()->set_matching(body.filter.matching());
+  const StatusOr<FieldNames> present_fields =
+      co_await FindPresentFields(queries, request, names, timeout);
+  for (const auto& [name, status] : names) {
+    if (!present_fields.ok() || present_fields->contains(name)) continue;
+    warnings.push_back(fmt::format(
+        "none of the {} newest events in the time range has the field {}; check its spelling",
+        rows.size(), QuoteText(name)));
+  }
+  co_return warnings;
+}
 
 bool MayLackValues(std::string_view rows_json) {
   // Such a column has no value in any row, so the first row decides.

@@ -1,7 +1,9 @@
 // Tells an empty answer from a field name that the query cannot resolve.
 #pragma once
 
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "gateway/query_body.h"
 
@@ -14,5 +16,10 @@ bool MayLackValues(std::string_view rows_json);
 // the name asks for something unsupported. Fails if none that the rest of the query selects has
 // such a field. It runs further queries, so call it only after a result without values.
 Task<Status> CheckFieldNames(Router& router, const QueryBody& body, Duration timeout);
+
+// Returns a warning for each extra field of the query that the newest events of its time range
+// lack. The sample bounds the cost, and a failure gives no warning.
+Task<std::vector<std::string>> ListFieldWarnings(Router& router, const QueryBody& body,
+                                                 Duration timeout);
 
 }  // namespace waybill

@@ -282,7 +282,10 @@ Task<StatusOr<std::string>> HttpClient::FetchBody(HttpRequest request) {
 
 Status ConvertToStatus(const HttpResponse& response) {
   if (response.status_code == 200) return OkStatus();
-  const StatusCode code = GetStatusCode(response.status_code);
+  const bool is_query_timeout =
+      response.status_code == 503 && GetErrorMember(response, "retryable") == false;
+  const StatusCode code =
+      is_query_timeout ? StatusCode::kOutOfRange : GetStatusCode(response.status_code);
   const nlohmann::json message = GetErrorMember(response, "message");
   const char* const advice =
       response.status_code == 401 ? "; set --api-key-file or WAYBILL_API_KEY" : "";

@@ -72,7 +72,9 @@ def test_group_limits_are_refusals(api, customer):
 
     body = json.dumps({"where": {"customer_id": customer}, "group_by": ["shipment_id", "minute"]})
     response = api.send_request("POST", "/v1/query", body, JSON_HEADERS, timeout_ms=1)
-    assert "timeout_ms" in response.parse_error(503)["message"]
+    error = response.parse_json(503)["error"]
+    assert "timeout_ms" in error["message"]
+    assert error["retryable"] is False and "Retry-After" not in response.headers
 
 
 def test_large_events_shorten_pages_and_exceed_the_group_memory(api, customer):

@@ -168,6 +168,10 @@ StatusOr<RecordPrinter::PageSummary> RecordPrinter::PrintPage(std::string_view t
     }
     std::string_view cursor;
     if (document["next_cursor"].get(cursor) == simdjson::SUCCESS) page.next_cursor = cursor;
+    if (simdjson::ondemand::array warnings;
+        document["warnings"].get(warnings) == simdjson::SUCCESS) {
+      for (const std::string_view text : warnings) PrintDiagnostic("warning: " + EscapeText(text));
+    }
   } catch (const simdjson::simdjson_error& error) {
     return MakeMalformedResponseError(target, error.what());
   }

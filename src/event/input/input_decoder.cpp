@@ -37,6 +37,14 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {.prefix = "\xd0\xcf\x11\xe0", .unsupported_format = "an .xls workbook"},
     {.prefix = "BZh9", .unsupported_format = "compressed with bzip2"},
     {.prefix = "\xfd\x37zX", .unsupported_format = "compressed with xz"},
+    {.prefix = "\x04\x22\x4d\x18", .unsupported_format = "compressed with lz4"},
+    {.prefix = "7z\xbc\xaf", .unsupported_format = "a 7z archive"},
+    {.prefix = "PAR1\x15", .unsupported_format = "a Parquet file"},
+    {.prefix = "Obj\1", .unsupported_format = "an Avro file"},
+    {.prefix = "ARROW1\0"sv, .unsupported_format = "an Arrow or Feather file"},
+    {.prefix = "%PDF-", .unsupported_format = "a PDF document"},
+    {.prefix = "<?xml ", .unsupported_format = "XML"},
+    {.prefix = "ISA*00*", .unsupported_format = "EDI X12"},
 });
 
 // Returns a signature with an empty prefix for UTF-8 text.
@@ -55,6 +63,15 @@ Signature FindSignature(std::string_view bytes) {
     return {.prefix = bytes, .unsupported_format = "UTF-16 without a byte order mark"};
   }
   return {};
+}
+
+bool MayStartSignature(std::string_view bytes) {
+  return bytes.size() < kSignatureSize ||
+         std::ranges::any_of(
+             kSignatures,
+             [bytes](const Signature& signature) {
+               return signature.prefix.size() > bytes.size() && signature.prefix.starts_with(bytes);
+             });
 }
 
 }  // namespace
@@ -119,7 +136,7 @@ Status InputDecoder::AppendBytes(std::string_view& input, bool is_last, std::str
 
 Status InputDecoder::ConvertPendingBytes(std::string& text) {
   if (charset_ == nullptr) {
-    if (pending_bytes_.size() < kSignatureSize && !is_at_end_) return OkStatus();
+    if (!is_at_end_ && MayStartSignature(pending_bytes_)) return OkStatus();
     RETURN_IF_ERROR(SelectCharset());
   }
   if (converter_) return TranscodeText(text);

@@ -10,18 +10,22 @@ namespace waybill {
 namespace {
 
 constexpr LogMessage kExportMessage("export request", /*is_audit=*/true);
+constexpr LogMessage kQueryMessage("query request", /*is_audit=*/true);
 constexpr LogMessage kAdminMessage("admin request", /*is_audit=*/true);
 constexpr LogMessage kRefusalMessage("refused an export or admin request", /*is_audit=*/true);
 
 }  // namespace
 
 bool IsAudited(const Route& route) {
-  return route.required_role == proto::KEY_ROLE_ADMIN || route.handler == ExportEvents;
+  return route.required_role == proto::KEY_ROLE_ADMIN || route.handler == ExportEvents ||
+         route.handler == QueryEvents;
 }
 
 void LogAuditedRequest(const ServerRequest& request, const Route& route, const proto::ApiKey* key,
                        bool is_allowed) {
-  const LogMessage message = route.handler == ExportEvents ? kExportMessage : kAdminMessage;
+  const LogMessage message = route.handler == ExportEvents  ? kExportMessage
+                             : route.handler == QueryEvents ? kQueryMessage
+                                                            : kAdminMessage;
   // A client may have put a key where its id belongs.
   const std::string_view target = request.target;
   LogInfo(is_allowed ? message : kRefusalMessage,

@@ -1,4 +1,4 @@
-// The log lines that say which key has exported events or made an admin call.
+// The log lines that say which key has exported or queried events, or made an admin call.
 #pragma once
 
 #include "gateway/routes.h"

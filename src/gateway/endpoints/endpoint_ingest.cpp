@@ -5,6 +5,7 @@
 #include "event/input/batch_parser.h"
 #include "gateway/cursor.h"
 #include "gateway/endpoints.h"
+#include "gateway/rejection_log.h"
 
 namespace waybill {
 namespace {
@@ -182,6 +183,7 @@ EndpointResult IngestEvents(EndpointCall& call) {
   const auto reservation = std::make_shared<Reservation>(std::move(call.request.body_reservation));
   StatusOr<ParsedBatch> batch =
       co_await ParseNewEvents(call, std::move(call.request.body), options, reservation);
+  LogInvalidEvents(batch);
   if (!batch.ok()) co_return batch.status();
   CO_RETURN_IF_ERROR(ReserveBatchMemory(*reservation, batch->GetMemorySize()));
   if (options.time_zone && !batch->local_times.IsEmpty()) {

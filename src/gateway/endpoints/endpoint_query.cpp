@@ -1,5 +1,7 @@
 // POST /v1/query: filtered scans and aggregates.
+#include <nlohmann/json.hpp>
 #include "common/integer_text.h"
+
 #include "event/event_renderer.h"
 #include "gateway/cursor.h"
 #include "gateway/endpoints.h"
@@ -116,6 +118,7 @@ EndpointResult AnswerQuery(EndpointCall& call, QueryBody body, Duration timeout)
     cursor_prefix = fmt::format("{}{:0{}x}", kLatestCursorLetter, horizon_us, kHorizonSize);
   }
   ServerResponse response;
+  std::vector<std::string> warnings;
   if (body.grouping) {
     CO_ASSIGN_OR_RETURN(auto request, MakeAggregateRequest(call.parameters, body));
     CO_ASSIGN_OR_RETURN(const auto time_zone, call.parameters.GetTimeZone());
@@ -128,6 +131,7 @@ EndpointResult AnswerQuery(EndpointCall& call, QueryBody body, Duration timeout)
     if (MayLackValues(response.body)) {
       CO_ASSIGN_OR_RETURN(const Reservation memory, queries.ReserveMemory(response.body.size()));
       CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, timeout));
+      warnings = co_await ListFieldWarnings(call.router, body, timeout);
     }
   } else {
     CO_ASSIGN_OR_RETURN(auto request, MakeScanRequest(call, body, cursor_prefix));
@@ -135,6 +139,7 @@ EndpointResult AnswerQuery(EndpointCall& call, QueryBody body, Duration timeout)
     CO_ASSIGN_OR_RETURN(const auto page, co_await (queries.*read_page)(request, timeout));
     if (page->GetRows().empty() && call.parameters.FindValue("cursor") == nullptr) {
       CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, timeout));
+      warnings = co_await ListFieldWarnings(call.router, body, timeout);
     }
     const bool should_count_ties = page->IsTruncated() && !is_latest &&
                                    call.router.GetTopology()->HasFeature(kOrderStampFeature);
@@ -147,7 +152,22 @@ EndpointResult AnswerQuery(EndpointCall& call, QueryBody body, Duration timeout)
     CO_ASSIGN_OR_RETURN(response.body, co_await RunQueryJob(call.runtime.workers, Lane::kCompute,
                                                             std::move(render_page)));
   }
+  if (!warnings.empty()) {
+    response.body.insert(response.body.rfind('}'),
+                         R"(,"warnings":)" + nlohmann::json(warnings).dump());
+  }
   co_return response;
+}
+
+// The same query would take as long again.
+ServerResponse MakeTimeoutResponse(Duration timeout) {
+  ServerResponse response =
+      MakeJsonResponse({{"error",
+                         {{"code", "unavailable"},
+                          {"message", GetMessage(MakeQueryTimeoutError(timeout))},
+                          {"retryable", false}}}});
+  response.status_code = 503;
+  return response;
 }
 
 Task<> StoreResponse(EndpointResult task, Future<StatusOr<ServerResponse>> response) {
@@ -167,7 +187,7 @@ EndpointResult QueryEvents(EndpointCall& call) {
   const Future<StatusOr<ServerResponse>> response;
   TaskScope scope;
   scope.Spawn(StoreResponse(AnswerQuery(call, std::move(body), timeout), response));
-  if (!co_await response.WaitUntil(clock, deadline)) co_return MakeQueryTimeoutError(timeout);
+  if (!co_await response.WaitUntil(clock, deadline)) co_return MakeTimeoutResponse(timeout);
   co_return co_await response.TakeValue();
 }
 

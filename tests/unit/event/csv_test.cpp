@@ -169,8 +169,8 @@ TEST(CsvTest, StrayQuoteThatJoinsRowsFailsTheBatch) {
 }
 
 TEST(CsvTest, UnnamedColumnMustBeEmpty) {
-  EXPECT_EQ(RenderBatch(ParseBatch("," + kHeader + "0,a,1772716680000,", kCsv)),
-            R"(line 2: column 1 has the value "0", but no name in the CSV header)");
+  EXPECT_EQ(RenderBatch(ParseBatch("," + kHeader + "x,a,1772716680000,", kCsv)),
+            R"(line 2: column 1 has the value "x", but no name in the CSV header)");
 }
 
 TEST(CsvTest, ReadsUnambiguousNumbers) {

@@ -112,8 +112,9 @@ TEST(EventParserTest, LimitsTheShipmentId) {
 }
 
 TEST(EventParserTest, NamesTheFieldAndTheValue) {
-  EXPECT_EQ(NormalizeMembers(R"("status":7)"),
-            R"(error: field "status": expected a string, got 7)");
+  EXPECT_EQ(
+      NormalizeMembers(R"("status":7.5)"),
+      R"(error: field "status": expected a string or an integer without an exponent, got 7.5)");
   EXPECT_EQ(NormalizeMembers(R"("weight_kg":"2 kg")"),
             R"(error: field "weight_kg": expected a number, got "2 kg")");
   EXPECT_THAT(NormalizeId("null"), HasSubstr(R"("shipment_id": required)"));

@@ -33,7 +33,7 @@ TEST_F(GatewayTest, GivesAnEmptyBatchAValidToken) {
 }
 
 TEST_F(GatewayTest, SavesNothingFromAnInvalidBatch) {
-  EXPECT_THAT(GetErrorMessage(IngestLines(MakeLines(2, 2) + "{\"city\":1}"), 400),
+  EXPECT_THAT(GetErrorMessage(IngestLines(MakeLines(2, 2) + "{\"city\":true}"), 400),
               HasSubstr(R"(line 3: field "city")"));
   EXPECT_THAT(GetErrorMessage(IngestLines(MakeLines(2, 2) + "{\"\xff\":1}"), 400),
               HasSubstr("UTF-8"));

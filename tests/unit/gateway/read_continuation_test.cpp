@@ -92,7 +92,9 @@ TEST_F(ReadContinuationTest, LaggingReplicaCausesNoRefusalOfAFieldName) {
 TEST_F(ReadContinuationTest, TimeoutCoversTheCheckOfFieldNames) {
   store_.delay = 400ms;
   const std::string query = R"({"where":{"day":1},"aggregates":["count"],"timeout_ms":700})";
-  EXPECT_THAT(GetErrorMessage(SendPost("/v1/query", query), 503), HasSubstr("700 ms"));
+  const Json error = ParseBody(SendPost("/v1/query", query), 503).at("error");
+  EXPECT_THAT(error.at("message"), HasSubstr("700 ms"));
+  EXPECT_EQ(error.at("retryable"), false);
 }
 
 TEST_F(ReadContinuationTest, UnfinishedLatestRequestsShareABudget) {
