@@ -1,4 +1,4 @@
-waybill_add_layer(cli waybill_server CLI11::CLI11 tomlplusplus::tomlplusplus)
+waybill_add_layer(cli waybill_server CLI11::CLI11 tomlplusplus::tomlplusplus PkgConfig::rdkafka)
 
 add_executable(waybill main.cpp)
 target_link_libraries(waybill PRIVATE waybill_cli)

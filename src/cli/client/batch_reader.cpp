@@ -7,11 +7,8 @@ namespace {
 
 using std::chrono::steady_clock;
 
-constexpr std::chrono::milliseconds kMaxBatchDelay(200);
 // A stored event repeats the names of its extra columns, and must fit in a batch with them.
 constexpr size_t kMaxRepeatedHeaderBytes = kMaxBatchSize / 8;
-// A node selects the encoding by the first bytes of a body, which an invalid line must not supply.
-constexpr std::string_view kNdjsonPrefix = "  ";
 
 }  // namespace
 
@@ -24,6 +21,7 @@ BatchReader::BatchReader(std::unique_ptr<InputSource> source, std::string name,
       max_event_count_(max_event_count),
       checkpoint_interval_(checkpoint_interval),
       reader_(dialect.format, std::nullopt, kMaxFileZstdWindowSize, dialect.escapes) {
+  dialect.ConfigureReader(reader_);
   if (source_->IsStream()) reader_.RetainRecordText();
 }
 
@@ -41,10 +39,16 @@ StatusOr<InputBatch> BatchReader::ReadBatch() {
   return batch;
 }
 
-void BatchReader::ReleaseBatches(uint64_t end_index) {
-  if (!CanReleaseBatches(end_index)) return;
+Status BatchReader::ReleaseBatches(uint64_t end_index) {
+  if (!CanReleaseBatches(end_index)) return OkStatus();
   source_->ReleaseBytes(checkpoint_->offset, checkpoint_->prefix);
   checkpoint_.reset();
+  return OkStatus();
+}
+
+void BatchReader::UpdatePosition() {
+  position_ = {verifier_.GetTakenByteCount() - undecoded_bytes_.size() - reader_.GetUnreadSize(),
+               reader_.GetLine()};
 }
 
 void BatchReader::UpdateCheckpoint(const Record& record) {
@@ -69,7 +73,7 @@ std::string BatchReader::DescribeWithheldInput() const {
     cause =
         "a cell such as 1.250 is ambiguous until the input ends; to send it and the later rows at "
         "once, state --decimal-point or --decimal-comma";
-  } else if (verifier_.GetEncoding() && verifier_.GetUnverifiedSize() > 0) {
+  } else if (HasUnverifiedBytes()) {
     cause =
         "the checksum of the gzip member or zstd frame has not arrived; to send its events "
         "unverified, pipe the input through gzip -dc or zstd -dc";
@@ -122,6 +126,7 @@ Status BatchReader::FillBatch(InputBatch& batch) {
     }
     AppendRecord(*record_, batch);
     record_.reset();
+    UpdatePosition();
   }
   return OkStatus();
 }
@@ -133,10 +138,14 @@ Status BatchReader::ReadRecord(Deadline deadline) {
     if (has_record) {
       record_ = record;
       UpdateCheckpoint(record);
-    } else if (reader_.IsAtEnd() || steady_clock::now() >= deadline) {
+      break;
+    }
+    UpdatePosition();
+    if (reader_.IsAtEnd() || steady_clock::now() >= deadline) {
       is_at_end_ = reader_.IsAtEnd();
       break;
-    } else if (!reader_.DecodeInput(undecoded_bytes_, has_last_bytes_)) {
+    }
+    if (!reader_.DecodeInput(undecoded_bytes_, has_last_bytes_)) {
       RETURN_IF_ERROR(AddNextLine(ReadSource(deadline)));
     }
   }
@@ -200,7 +209,7 @@ void BatchReader::AppendRecord(const Record& record, InputBatch& batch) {
   }
   batch.record_offsets.push_back(batch.body.size());
   batch.body += record.text;
-  batch.positions.AddRecord(body_line_, record.position);
+  batch.positions.AddRecord(body_line_, {record.position.line, record.position.array_index});
   body_line_ += record.line_count;
 }
 

@@ -5,44 +5,53 @@
 #include <optional>
 #include <string>
 
-#include "cli/client/input_batch.h"
+#include "cli/client/batch_stream.h"
 #include "cli/client/input_verifier.h"
 #include "event/input/record_reader.h"
 
 namespace waybill {
 
 // Cuts the verified part of a source of any size into request bodies. It recognizes compression by
-// its first bytes, and blocks, so call it on a worker.
-class BatchReader {
+// its first bytes.
+class BatchReader final : public BatchStream {
  public:
-  static constexpr size_t kTargetBatchBytes = 2 * kMiB;
+  struct Position {
+    uint64_t offset = 0;
+    uint64_t line = 1;
+  };
+
   static constexpr size_t kCheckpointInterval = 4 * kMiB;
 
   // name appears in errors. checkpoint_interval is the least that ReleaseBatches releases at once.
   BatchReader(std::unique_ptr<InputSource> source, std::string name, const InputDialect& dialect,
               size_t max_event_count, size_t checkpoint_interval = kCheckpointInterval);
 
-  // Does not wait long for a slow pipe: it returns the events that have arrived, possibly none.
-  // Every verified event before an error is returned before that error.
-  StatusOr<InputBatch> ReadBatch();
-  // Of the next batch. Empty ones count.
-  uint64_t GetBatchIndex() const { return batch_index_; }
-  // The batches before end_index are stored or saved, so that a stream's spool need not keep them.
-  void ReleaseBatches(uint64_t end_index);
-  bool CanReleaseBatches(uint64_t end_index) const {
+  StatusOr<InputBatch> ReadBatch() override;
+  Status ReleaseBatches(uint64_t end_index) override;
+  bool CanReleaseBatches(uint64_t end_index) const override {
     return checkpoint_ && checkpoint_->batch_index < end_index;
   }
-  bool IsAtEnd() const { return is_at_end_; }
-  // No event that starts before this line remains to be returned.
-  uint64_t GetNextLine() const;
-  // Of the source, before decompression.
-  uint64_t GetReadByteCount() const { return verifier_.GetReadByteCount(); }
-  // After an empty batch, says why input has arrived and cannot be sent. Otherwise it is empty.
-  std::string DescribeWithheldInput() const;
+  bool IsAtEnd() const override { return is_at_end_; }
+  uint64_t GetNextLine() const override;
+  uint64_t GetReadByteCount() const override { return verifier_.GetReadByteCount(); }
+  std::string DescribeWithheldInput() const override;
+
+  void SetMaxEventCount(size_t count) { max_event_count_ = count; }
+  // The end of the returned records. Its offset is valid for uncompressed UTF-8.
+  Position GetPosition() const { return position_; }
+  // Once a stream's source has failed, the text of the record that had no end by then.
+  std::string_view GetIncompleteText() const { return reader_.GetRetainedText(); }
+  bool HasUnverifiedBytes() const {
+    return verifier_.GetEncoding() && verifier_.GetUnverifiedSize() > 0;
+  }
+  std::optional<BatchFormat> FindFormat() const { return reader_.FindFormat(); }
+  const CsvHeader* FindCsvHeader() const {
+    return reader_.HasCsvHeader() ? &reader_.GetCsvHeader() : nullptr;
+  }
 
   // Disconnects the producer of a stream. These then give all that it has written, in this order:
   // 1. ReadBatch, up to its end or error: the whole events, now whatever their decimal mark.
-  void CloseSource();
+  void CloseSource() override;
   // 2. The text from the first incomplete or unreadable record on, in chunks up to an empty one.
   StatusOr<std::string> TakeUnparsedText();
   // 3. The compressed bytes that no checksum covers, likewise.
@@ -64,6 +73,7 @@ class BatchReader {
   Status FillBatch(InputBatch& batch);
   // Sets checkpoint_ if one is due. reader_ has just returned record.
   void UpdateCheckpoint(const Record& record);
+  void UpdatePosition();
   // Sets record_, unless the input ends or deadline passes first.
   Status ReadRecord(Deadline deadline);
   // Makes one step towards more undecoded_bytes_.
@@ -81,7 +91,7 @@ class BatchReader {
   std::string name_;
   size_t max_event_count_;
   size_t checkpoint_interval_;
-  uint64_t batch_index_ = 0;
+  Position position_;
   uint64_t last_checkpoint_offset_ = 0;
   std::optional<Checkpoint> checkpoint_;
   RecordReader reader_;

@@ -12,10 +12,12 @@ Status MakeUndecidedError(const Status& cause, uint64_t ambiguous_line) {
 
 }  // namespace
 
-DecimalMarkScan::DecimalMarkScan(const InputDialect& dialect) {
-  if (dialect.decimal_mark == DecimalMark::kUnstated) {
+DecimalMarkScan::DecimalMarkScan(const InputDialect& dialect) : is_followed_(dialect.is_followed) {
+  // A mapping assumes no mark.
+  if (dialect.decimal_mark == DecimalMark::kUnstated && !dialect.key_names) {
     reader_.emplace(dialect.format, ContentEncoding::kIdentity, /*max_window_size=*/0,
                     dialect.escapes);
+    dialect.ConfigureReader(*reader_);
   }
 }
 
@@ -45,8 +47,13 @@ bool DecimalMarkScan::CheckDecodedRecords() {
     if (ambiguous_line_ && record.is_unterminated) unterminated_line_ = record.position.line;
     const auto cells = reader_->GetCsvCells();
     if (!cells.ok()) continue;  // The node reports a row that cannot be split.
-    const Status status = check_.AddRow(reader_->GetCsvHeader(), *cells);
+    Status status = check_.AddRow(reader_->GetCsvHeader(), *cells);
     if (!ambiguous_line_ && check_.HasAmbiguousPoint()) ambiguous_line_ = record.position.line;
+    if (ambiguous_line_ && is_followed_) {
+      status.Update(
+          absl::InvalidArgumentError("a cell such as 1.250 is ambiguous in a file without an end; "
+                                     "state --decimal-point or --decimal-comma"));
+    }
     if (!status.ok()) {
       status_ = AddContext(status, record.position.FormatText());
       return false;

@@ -32,6 +32,7 @@ class DecimalMarkScan {
   // Returns whether the scan continues.
   bool CheckDecodedRecords();
 
+  bool is_followed_;
   std::optional<RecordReader> reader_;  // Until the scan ends.
   AssumedPointCheck check_;
   std::optional<uint64_t> ambiguous_line_;  // The first one.

@@ -1,19 +1,17 @@
 #include "cli/client/ingest.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <csignal>
 #include <deque>
-#include <filesystem>
 #include <functional>
 #include <list>
 #include <utility>
 
-#include "cli/client/batch_reader.h"
+#include "cli/client/ingest_inputs.h"
 #include "cli/client/ingest_report.h"
 #include "cli/client/tie_keys.h"
 #include "cli/client/unsent_input.h"
+#include "event/event_renderer.h"
 #include "http/http_message.h"
 #include "process/run_task.h"
 
@@ -47,35 +45,13 @@ const std::atomic<bool>& InstallStreamStopFlag() {
   return is_stop_requested;
 }
 
-// Returns nothing if the contents must select the format.
-std::optional<BatchFormat> SelectFormat(const IngestOptions& options, const std::string& path) {
-  std::filesystem::path name = absl::AsciiStrToLower(path);
-  if (name.extension() == ".gz" || name.extension() == ".zst") name.replace_extension();
-  const std::string extension =
-      options.format_name.empty() ? name.extension().string() : "." + options.format_name;
-  if (extension == ".ndjson" || extension == ".jsonl") return BatchFormat::kNdjson;
-  if (extension == ".json") return BatchFormat::kJson;
-  if (extension == ".csv" || extension == ".tsv") return BatchFormat::kCsv;
-  return std::nullopt;
-}
-
-// Returns 0 unless every input is a regular file.
-uint64_t GetTotalSize(const std::vector<InputFile>& files) {
-  uint64_t total_size = 0;
-  for (const InputFile& file : files) {
-    if (file.IsStream()) return 0;
-    total_size += file.status.st_size;
-  }
-  return total_size;
-}
-
 std::string FormatTarget(const IngestOptions& options) {
   const DecimalMark mark = options.decimal_mark;
   const CsvEscapes escapes = options.escapes;
   return AddQueryParameters(
       "/v1/events",
       {{"timezone", options.timezone},
-       {"on_invalid", options.on_invalid},
+       {"on_invalid", options.ShouldReportInvalid() ? "report" : "fail"},
        {"decimal_comma",
         mark == DecimalMark::kUnstated ? "" : fmt::to_string(mark == DecimalMark::kComma)},
        {"backslash_escapes",
@@ -93,52 +69,57 @@ BatchOptions MakeBatchOptions(const IngestOptions& options) {
 // A batch from its reading until the cluster has confirmed it.
 struct PendingBatch {
   size_t file_index = 0;
-  std::shared_ptr<const BatchReader> reader;  // Its spool must outlive the batch.
+  std::shared_ptr<const BatchStream> stream;  // Its spool must outlive the batch.
   uint64_t batch_index = 0;
   TieKeys keys;
-  std::deque<InputBatch> pieces;        // Those not confirmed. A proxy's 413 halves the first.
+  // Those not confirmed. A mapping gives several, and a proxy's 413 halves the first.
+  std::deque<InputBatch> pieces;
   std::optional<BatchOutcome> outcome;  // Of the first piece, while it is in flight.
 
-  BatchSource GetSource() const { return {file_index, pieces.front().positions}; }
+  BatchSource GetSource() const { return {file_index, pieces.front()}; }
 };
 
 class Ingester {
  public:
-  Ingester(Runtime& runtime, HttpClient& client, const IngestOptions& options,
-           const std::vector<InputFile>& files, IngestReport& report)
+  // client is null in a dry run.
+  Ingester(Runtime& runtime, HttpClient* client, IngestInputs& inputs, IngestReport& report)
       : runtime_(runtime),
         client_(client),
-        options_(options),
-        files_(files),
+        options_(inputs.options),
+        inputs_(inputs),
         report_(report),
-        stop_flag_(std::ranges::any_of(files, &InputFile::IsStream) ? InstallStreamStopFlag()
-                                                                    : InstallStopFlag()),
-        target_(FormatTarget(options)),
-        batch_options_(MakeBatchOptions(options)),
-        total_size_(GetTotalSize(files)),
-        unsent_writer_(options.unsent_directory) {}
+        stop_flag_(inputs.HasPipe() ? InstallStreamStopFlag() : InstallStopFlag()),
+        target_(FormatTarget(options_)),
+        batch_options_(MakeBatchOptions(options_)),
+        total_size_(inputs.GetTotalSize()),
+        unsent_writer_(options_.unsent_directory) {}
 
   Task<> SendInputs() {
-    scope_.Spawn(ReportProgress());
+    if (!options_.is_dry_run) scope_.Spawn(ReportProgress());
     scope_.Spawn(CancelRequestsAfterSignal());
     InputPosition position;
-    for (size_t index = 0; index < files_.size() && !report_.HasFailed(); ++index) {
+    for (size_t index = 0; index < inputs_.names.size() && !report_.HasFailed(); ++index) {
       position = {.file_index = index};
       const Status status = co_await SendInput(position);
       if (!status.ok()) report_.AddFailure(position, status);
     }
     const bool has_remainder =
-        report_.HasFailed() && reader_ && files_[position.file_index].IsStream();
-    if (has_remainder) reader_->CloseSource();
+        report_.HasFailed() && stream_ && ShouldSaveInput(position.file_index);
+    if (stream_ && (has_remainder || options_.IsEndless())) stream_->CloseSource();
     while (in_flight_count_ > 0) co_await completion_.Wait();
     ClearProgressLine();
+    Status status = SyncRejectedEvents();
+    if (status.ok() && stream_ && options_.IsEndless())
+      status = stream_->ReleaseBatches(CountConfirmedBatches(0));
+    if (!status.ok()) report_.AddFailure(position, status);
     for (const PendingBatch& batch : pending_batches_) {
-      if (!files_[batch.file_index].IsStream()) continue;
+      if (!ShouldSaveInput(batch.file_index)) continue;
       for (const InputBatch& piece : batch.pieces)
         unsent_writer_.SaveBatch(batch.file_index, piece);
     }
     if (has_remainder) {
-      const Status status = unsent_writer_.SaveRemainder(position.file_index, *reader_);
+      status =
+          unsent_writer_.SaveRemainder(position.file_index, dynamic_cast<BatchReader&>(*stream_));
       if (!status.ok()) PrintError(AddContext(status, "the unsent input is incomplete"));
     }
     report_.SetUnsentFiles(unsent_writer_.CloseFiles());
@@ -147,38 +128,34 @@ class Ingester {
  private:
   // Advances position to the first line that has not been sent.
   Task<Status> SendInput(InputPosition& position) {
-    const InputFile& file = files_[position.file_index];
-    reader_.reset();
-    CO_ASSIGN_OR_RETURN(auto source,
-                        co_await RunOnWorker(runtime_.workers, Lane::kRead, [this, &file] {
-                          return OpenInputSource(file, options_.unsent_directory);
+    const size_t file_index = position.file_index;
+    stream_.reset();
+    CO_ASSIGN_OR_RETURN(stream_,
+                        co_await RunOnWorker(runtime_.workers, Lane::kRead, [this, file_index] {
+                          return inputs_.OpenStream(file_index);
                         }));
-    reader_ = std::make_shared<BatchReader>(
-        std::move(source), file.name,
-        InputDialect{SelectFormat(options_, file.path), options_.decimal_mark, options_.escapes},
-        options_.batch_size);
     const uint64_t previous_size = read_size_;
     TimePoint notice_time = runtime_.clock.GetTime() + kFirstNoticeDelay;
-    while (!reader_->IsAtEnd() && !report_.HasFailed()) {
-      position.line_number = reader_->GetNextLine();
-      const uint64_t batch_index = reader_->GetBatchIndex();
-      const auto oldest =
-          std::ranges::find(pending_batches_, position.file_index, &PendingBatch::file_index);
-      const uint64_t confirmed_count =
-          oldest == pending_batches_.end() ? batch_index : oldest->batch_index;
-      if (reader_->CanReleaseBatches(confirmed_count)) unsent_writer_.SyncFiles();
-      CO_ASSIGN_OR_RETURN(InputBatch batch,
-                          co_await RunOnWorker(runtime_.workers, Lane::kRead,
-                                               [&reader = *reader_, confirmed_count] {
-                                                 reader.ReleaseBatches(confirmed_count);
-                                                 return reader.ReadBatch();
-                                               }));
-      read_size_ = previous_size + reader_->GetReadByteCount();
-      const bool is_empty = batch.body.empty();
-      if (!is_empty) co_await DispatchBatch(position.file_index, batch_index, std::move(batch));
-      if (stop_flag_) co_return absl::AbortedError("interrupted");
+    while (!stream_->IsAtEnd() && !report_.HasFailed()) {
+      position.line_number = stream_->GetNextLine();
+      const uint64_t confirmed_count = CountConfirmedBatches(file_index);
+      const bool should_release = stream_->CanReleaseBatches(confirmed_count);
+      if (should_release) CO_RETURN_IF_ERROR(SyncRejectedEvents());
+      PendingBatch batch{file_index, stream_, stream_->GetBatchIndex()};
+      CO_ASSIGN_OR_RETURN(
+          batch.pieces,
+          co_await RunOnWorker(
+              runtime_.workers, Lane::kRead,
+              [this, release_count = should_release && !options_.is_dry_run ? confirmed_count : 0] {
+                return ReadPieces(release_count);
+              }));
+      read_size_ = previous_size + stream_->GetReadByteCount();
+      const bool is_empty = batch.pieces.empty();
+      if (!is_empty) co_await DispatchBatch(std::move(batch));
+      if (stop_flag_)
+        co_return options_.IsEndless() ? OkStatus() : absl::AbortedError("interrupted");
       const std::string notice =
-          is_empty && file.IsStream() ? reader_->DescribeWithheldInput() : "";
+          is_empty && IsTransient(file_index) ? stream_->DescribeWithheldInput() : "";
       if (notice.empty()) {
         notice_time = runtime_.clock.GetTime() + kFirstNoticeDelay;
       } else if (runtime_.clock.GetTime() >= notice_time) {
@@ -189,19 +166,40 @@ class Ingester {
     co_return OkStatus();
   }
 
-  // Starts the request once it may. After a failure or a signal, the batch only stays pending.
-  Task<> DispatchBatch(size_t file_index, uint64_t batch_index, InputBatch input) {
-    batch_options_.format = input.format;
-    PendingBatch batch{
-        file_index, reader_, batch_index,
-        TieKeys(input.event_error.ok() ? std::string_view(input.body) : "", batch_options_)};
-    const InputBatch& piece = batch.pieces.emplace_back(std::move(input));
-    while (!ShouldStop() && !CanSendBatch(batch.keys)) co_await completion_.Wait();
-    if (!ShouldStop() && !piece.event_error.ok()) {
-      const bool should_continue = options_.on_invalid == "report";
-      report_.AddInvalidEvent(batch.GetSource(), piece.event_error, should_continue);
-      if (should_continue) co_return SaveRejectedEvent(batch, /*body_line=*/1);
+  // Runs on a worker.
+  StatusOr<std::deque<InputBatch>> ReadPieces(uint64_t release_count) {
+    RETURN_IF_ERROR(stream_->ReleaseBatches(release_count));
+    ASSIGN_OR_RETURN(InputBatch batch, stream_->ReadBatch());
+    std::deque<InputBatch> pieces;
+    if (batch.body.empty()) return pieces;
+    if (inputs_.mapper && batch.event_error.ok()) {
+      return inputs_.mapper->MapBatch(std::move(batch), !options_.ShouldReportInvalid());
     }
+    pieces.push_back(std::move(batch));
+    return pieces;
+  }
+
+  uint64_t CountConfirmedBatches(size_t file_index) const {
+    const auto oldest = std::ranges::find(pending_batches_, file_index, &PendingBatch::file_index);
+    return oldest == pending_batches_.end() ? stream_->GetBatchIndex() : oldest->batch_index;
+  }
+
+  // Whether the input may be gone when a later command needs it.
+  bool IsTransient(size_t file_index) const {
+    return options_.IsEndless() || inputs_.IsPipe(file_index);
+  }
+  bool ShouldSaveInput(size_t file_index) const {
+    return inputs_.IsPipe(file_index) && !options_.is_dry_run;
+  }
+
+  // Starts the request once it may. After a failure or a signal, the batch only stays pending.
+  Task<> DispatchBatch(PendingBatch batch) {
+    for (const InputBatch& piece : batch.pieces) {
+      batch_options_.format = piece.format;
+      if (piece.event_error.ok() && client_ != nullptr)
+        batch.keys.AddBody(piece.body, batch_options_);
+    }
+    while (!ShouldStop() && !CanSendBatch(batch.keys)) co_await completion_.Wait();
     const auto entry = pending_batches_.insert(pending_batches_.end(), std::move(batch));
     if (!ShouldStop()) requests_.Spawn(SendBatch(entry));
   }
@@ -221,7 +219,13 @@ class Ingester {
     ++in_flight_count_;
     const TimePoint slow_time = runtime_.clock.GetTime() + options_.connection.attempt_timeout / 4;
     do {
-      co_await SendFirstPiece(*batch);
+      if (!batch->pieces.front().event_error.ok()) {
+        RejectFirstPiece(*batch);
+      } else if (client_ == nullptr) {
+        PrintFirstPiece(*batch);
+      } else {
+        co_await SendFirstPiece(*batch);
+      }
     } while (!batch->pieces.empty() && !report_.HasFailedBefore(batch->GetSource().GetStart()));
     in_flight_limit_ = std::clamp<size_t>(
         runtime_.clock.GetTime() < slow_time ? in_flight_limit_ + 1 : in_flight_limit_ / 2, 1,
@@ -242,10 +246,10 @@ class Ingester {
         .body = piece.body};
     request.on_attempt = std::bind_front(&BatchOutcome::AddAttempt,
                                          &batch.outcome.emplace(piece.positions.GetRecordCount()));
-    if (files_[batch.file_index].IsStream() && !options_.has_stated_timeout) {
+    if (IsTransient(batch.file_index) && !options_.has_stated_timeout) {
       request.retry_deadline = TimePoint::max();
     }
-    const StatusOr<HttpResponse> response = co_await client_.SendRequest(std::move(request));
+    const StatusOr<HttpResponse> response = co_await client_->SendRequest(std::move(request));
     const BatchOutcome outcome = *std::exchange(batch.outcome, std::nullopt);
     if (response.ok() && IsTooLargeForProxy(*response) && piece.positions.GetRecordCount() > 1) {
       InputBatch second_half = piece.SplitOffHalf();
@@ -256,14 +260,70 @@ class Ingester {
     const Status status = response.ok() ? ConvertToStatus(*response) : response.status();
     if (!status.ok()) report_.AddRequestFailure(batch.GetSource(), status);
     if (!status.ok() || !outcome.GetError().ok()) co_return;
-    for (const auto& line : outcome.GetRejectedLines()) SaveRejectedEvent(batch, line.body_line);
+    FinishFirstPiece(batch, outcome.GetRejectedLines());
+  }
+
+  void RejectFirstPiece(PendingBatch& batch) {
+    const InputBatch& piece = batch.pieces.front();
+    const bool should_continue =
+        options_.ShouldReportInvalid() || absl::IsAborted(piece.event_error);
+    report_.AddInvalidEvent(batch.GetSource(), piece.event_error, should_continue);
+    if (!should_continue) return;
+    FinishFirstPiece(batch,
+                     {{.body_line = 1, .message = fmt::format("line 1: {}", piece.event_error)}});
+  }
+
+  void PrintFirstPiece(PendingBatch& batch) {
+    const InputBatch& piece = batch.pieces.front();
+    BatchOptions options = batch_options_;
+    options.format = piece.format;
+    options.should_check_ids = !options_.accepts_any_id;
+    options.should_report_invalid = options_.ShouldReportInvalid();
+    const StatusOr<ParsedBatch> events = ParseBatch(piece.body, options);
+    if (!events.ok()) return report_.AddRequestFailure(batch.GetSource(), events.status());
+    std::string text;
+    for (const RowView row : SplitRows(events->rows)) {
+      AppendEventJson(row, text);
+      text += '\n';
+    }
+    PrintText(text);
+    if (const Status status = FlushOutput(); !status.ok())
+      return report_.AddFailure(batch.GetSource().GetStart(), status);
+    std::vector<BatchOutcome::RejectedLine> lines;
+    for (const RejectedEvent& event : events->rejected)
+      lines.push_back({event.line, event.field, event.message});
+    report_.AddPrintedEvents(events->row_count);
+    report_.AddRejectedLines(batch.GetSource(), lines);
+    FinishFirstPiece(batch, lines);
+  }
+
+  // Removes the piece once its rejected events are saved.
+  void FinishFirstPiece(PendingBatch& batch,
+                        const std::vector<BatchOutcome::RejectedLine>& rejected_lines) {
+    const BatchSource source = batch.GetSource();
+    for (const auto& [body_line, field, message] : rejected_lines) {
+      const size_t index = source.batch.positions.FindIndex(body_line);
+      if (inputs_.reject_log) {
+        const Status status =
+            inputs_.reject_log->AppendEvent(report_.GetInputName(source), source.batch, index,
+                                            field, report_.TranslateMessage(source, message));
+        if (status.ok()) continue;
+        // A mapping puts invalid events before valid ones of earlier lines.
+        for (const InputBatch& piece : batch.pieces) {
+          report_.AddFailure(BatchSource{batch.file_index, piece}.GetStart(), status);
+        }
+        return;
+      }
+      if (IsTransient(batch.file_index) && !options_.is_dry_run) {
+        unsent_writer_.SaveRejectedEvent(batch.file_index, source.batch, index);
+      }
+    }
     batch.pieces.pop_front();
   }
 
-  void SaveRejectedEvent(const PendingBatch& batch, uint64_t body_line) {
-    if (!files_[batch.file_index].IsStream()) return;
-    const InputBatch& piece = batch.pieces.front();
-    unsent_writer_.SaveRejectedEvent(batch.file_index, piece, piece.positions.FindIndex(body_line));
+  Status SyncRejectedEvents() {
+    unsent_writer_.SyncFiles();
+    return inputs_.reject_log ? inputs_.reject_log->SyncFile() : OkStatus();
   }
 
   Task<> CancelRequestsAfterSignal() {
@@ -298,16 +358,16 @@ class Ingester {
   }
 
   Runtime& runtime_;
-  HttpClient& client_;
+  HttpClient* client_;
   const IngestOptions& options_;
-  const std::vector<InputFile>& files_;
+  IngestInputs& inputs_;
   IngestReport& report_;
   const std::atomic<bool>& stop_flag_;
   std::string target_;
   BatchOptions batch_options_;
   uint64_t total_size_;  // 0 if it is unknown.
   uint64_t read_size_ = 0;
-  std::shared_ptr<BatchReader> reader_;  // Of the last input that was opened.
+  std::shared_ptr<BatchStream> stream_;  // Of the last input that was opened.
   UnsentInputWriter unsent_writer_;
   std::list<PendingBatch> pending_batches_;  // In the order of the input.
   size_t in_flight_count_ = 0;
@@ -317,10 +377,12 @@ class Ingester {
   TaskScope scope_;
 };
 
-Task<Status> IngestInputs(Runtime& runtime, const IngestOptions& options,
-                          const std::vector<InputFile>& files, IngestReport& report) {
-  CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, options.connection));
-  Ingester ingester(runtime, *client, options, files, report);
+Task<Status> SendAllInputs(Runtime& runtime, IngestInputs& inputs, IngestReport& report) {
+  std::unique_ptr<HttpClient> client;
+  if (!inputs.options.is_dry_run) {
+    CO_ASSIGN_OR_RETURN(client, CreateClient(runtime, inputs.options.connection));
+  }
+  Ingester ingester(runtime, client.get(), inputs, report);
   co_await ingester.SendInputs();
   co_return OkStatus();
 }
@@ -328,17 +390,16 @@ Task<Status> IngestInputs(Runtime& runtime, const IngestOptions& options,
 }  // namespace
 
 Status RunIngest(const IngestOptions& options, OutputFormat format) {
-  // A mistyped name fails the command before anything is sent, and a rotation when it is reached.
-  std::vector<InputFile> files;
-  std::vector<std::string> file_names;
-  for (const std::string& path : options.paths) {
-    ASSIGN_OR_RETURN(files.emplace_back(), InspectInputFile(path));
-    file_names.push_back(files.back().name);
-  }
-  IngestReport report(std::move(file_names));
-  RETURN_IF_ERROR(RunTask(IngestInputs, options, files, report));
+  ASSIGN_OR_RETURN(IngestInputs inputs, IngestInputs::Prepare(options));
+  IngestReport report(inputs.names, options.IsEndless());
+  RETURN_IF_ERROR(RunTask(SendAllInputs, inputs, report));
   report.CheckRejections();
-  return report.PrintSummary(format);
+  if (inputs.mapper) {
+    for (const std::string& path : inputs.mapper->ListUnmatchedPaths()) {
+      PrintDiagnostic("warning: no event has the mapping's path " + EscapeText(path));
+    }
+  }
+  return options.is_dry_run ? report.PrintDryRunSummary() : report.PrintSummary(format);
 }
 
 }  // namespace waybill

@@ -1,17 +1,28 @@
 #pragma once
 
 #include "cli/client/connection.h"
+#include "cli/client/kafka_stream.h"
 #include "event/input/csv_escapes.h"
 #include "event/input/csv_values.h"
 
 namespace waybill {
 
 struct IngestOptions {
+  // Whether only a signal or an error ends the input.
+  bool IsEndless() const { return should_follow || !kafka.brokers.empty(); }
+  bool ShouldReportInvalid() const { return on_invalid == "report" || !rejects_path.empty(); }
+
   ConnectionOptions connection;
   std::vector<std::string> paths;  // "-" is standard input.
   std::string format_name;         // Empty: by the extension, or else by the first character.
+  bool should_follow = false;
+  std::string checkpoint_path;
+  KafkaOptions kafka;
+  std::string mapping_path;
+  bool is_dry_run = false;
   std::string timezone;
-  std::string on_invalid = "fail";
+  std::string on_invalid;  // Empty: "report" with a rejects_path, and otherwise "fail".
+  std::string rejects_path;
   DecimalMark decimal_mark = DecimalMark::kUnstated;
   CsvEscapes escapes = CsvEscapes::kUnstated;
   bool accepts_any_id = false;

@@ -4,6 +4,8 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "cli/client/reject_log.h"
+
 namespace waybill {
 namespace {
 
@@ -17,16 +19,24 @@ void IngestReport::AddOutcome(const BatchSource& source, const BatchOutcome& out
   uncertain_duplicate_count_ += outcome.GetUncertainCount();
   has_unconfirmed_attempt_ |= outcome.HasUnconfirmedAttempt();
   token_ = std::max(token_, outcome.GetToken());
-  for (const BatchOutcome::RejectedLine& rejected : outcome.GetRejectedLines()) {
-    AddRejection(
-        {.position = {source.file_index, source.positions.FindPosition(rejected.body_line).line},
-         .field = rejected.field,
-         .message = TranslateMessage(source, rejected.message)});
-  }
+  AddRejectedLines(source, outcome.GetRejectedLines());
   if (!outcome.GetError().ok()) AddRequestFailure(source, outcome.GetError());
 }
 
-void IngestReport::AddRejection(Rejection rejection) {
+void IngestReport::AddRejectedLines(const BatchSource& source,
+                                    const std::vector<BatchOutcome::RejectedLine>& lines) {
+  for (const auto& [body_line, field, message] : lines) {
+    AddRejection(source, {body_line, field, TranslateMessage(source, message)});
+  }
+}
+
+void IngestReport::AddRejection(const BatchSource& source, BatchOutcome::RejectedLine line) {
+  const EventOrigin& origin = source.batch.positions.FindPosition(line.body_line);
+  Rejection rejection{{source.file_index, origin.line},
+                      GetInputName(source),
+                      origin.partition,
+                      std::move(line.field),
+                      std::move(line.message)};
   PrintDiagnostic("rejected: " + EscapeText(rejection.message));
   ++rejected_count_;
   if (rejections_.size() == kMaxListedRejections) return;
@@ -41,13 +51,12 @@ void IngestReport::AddRequestFailure(const BatchSource& source, const Status& er
 
 void IngestReport::AddInvalidEvent(const BatchSource& source, const Status& cause,
                                    bool should_continue) {
-  std::string message =
-      FormatMessage(source.file_index, source.positions.FindPosition(1), GetMessage(cause));
+  std::string message = FormatMessage(source, 1, GetMessage(cause));
   if (!should_continue) return AddFailure(source.GetStart(), Status(cause.code(), message));
   if (absl::IsDataLoss(cause) && !first_data_loss_) {
     first_data_loss_ = Failure{source.GetStart(), Status(cause.code(), message)};
   }
-  AddRejection({.position = source.GetStart(), .message = std::move(message)});
+  AddRejection(source, {.body_line = 1, .message = std::move(message)});
 }
 
 void IngestReport::AddFailure(InputPosition position, Status error) {
@@ -55,14 +64,21 @@ void IngestReport::AddFailure(InputPosition position, Status error) {
 }
 
 void IngestReport::CheckRejections() {
+  if (is_endless_) return;
   if (!HasFailed()) failure_ = first_data_loss_;
   if (HasFailed() || rejected_count_ == 0 || GetSavedCount() > 0) return;
   AddFailure({}, absl::InvalidArgumentError("every event of the input was rejected"));
 }
 
-std::string IngestReport::FormatMessage(size_t file_index, const RecordPosition& position,
+const std::string& IngestReport::GetInputName(const BatchSource& source) const {
+  return source.batch.input_name.empty() ? file_names_.at(source.file_index)
+                                         : source.batch.input_name;
+}
+
+std::string IngestReport::FormatMessage(const BatchSource& source, uint64_t body_line,
                                         std::string_view cause) const {
-  return fmt::format("{}: {}: {}", file_names_.at(file_index), position.FormatText(), cause);
+  return fmt::format("{}: {}: {}", GetInputName(source),
+                     source.batch.positions.FindPosition(body_line).FormatText(), cause);
 }
 
 std::string IngestReport::TranslateMessage(const BatchSource& source,
@@ -75,11 +91,10 @@ std::string IngestReport::TranslateMessage(const BatchSource& source,
     std::from_chars(message.begin() + kLinePrefix.size(), message.end(), body_line);
   }
   if (body_line > 0) {
-    return FormatMessage(source.file_index, source.positions.FindPosition(body_line),
-                         message.substr(position_size + kSeparator.size()));
+    return FormatMessage(source, body_line, message.substr(position_size + kSeparator.size()));
   }
-  return fmt::format("{}: the batch that starts at {}: {}", file_names_.at(source.file_index),
-                     source.positions.FindPosition(1).FormatText(), message);
+  return fmt::format("{}: the batch that starts at {}: {}", GetInputName(source),
+                     source.batch.positions.FindPosition(1).FormatText(), message);
 }
 
 Json IngestReport::BuildJsonSummary() const {
@@ -89,10 +104,9 @@ Json IngestReport::BuildJsonSummary() const {
                   {"rejected_count", rejected_count_},
                   {"rejected", Json::array()}};
   for (const Rejection& rejection : rejections_) {
-    summary["rejected"].push_back({{"file", file_names_.at(rejection.position.file_index)},
-                                   {"line", rejection.position.line_number},
-                                   {"field", rejection.field ? Json(*rejection.field) : Json()},
-                                   {"message", rejection.message}});
+    summary["rejected"].push_back(DescribeRejection(rejection.input_name, rejection.partition,
+                                                    rejection.position.line_number, rejection.field,
+                                                    rejection.message));
   }
   if (uncertain_duplicate_count_ > 0) summary["uncertain_duplicates"] = uncertain_duplicate_count_;
   for (const UnsentFile& file : unsent_files_) {
@@ -101,6 +115,8 @@ Json IngestReport::BuildJsonSummary() const {
   if (failure_) {
     summary["error"] = {{"message", GetMessage(failure_->error)},
                         {"retryable", IsRetryable(failure_->error)}};
+  }
+  if (failure_ && !is_endless_) {
     summary["saved_before"] = {{"file", file_names_.at(failure_->position.file_index)},
                                {"line", failure_->position.line_number}};
   }
@@ -126,7 +142,7 @@ Status IngestReport::PrintSummary(OutputFormat format) const {
   if (!failure_) return OkStatus();
   const InputPosition position = failure_->position;
   std::string detail = "Sending the input again is safe: each event is stored once.";
-  if (position > InputPosition() && GetSavedCount() > 0) {
+  if (!is_endless_ && position > InputPosition() && GetSavedCount() > 0) {
     detail =
         fmt::format("Every valid event before line {} of {} is saved, and later ones may be.\n{}",
                     position.line_number, EscapeText(file_names_.at(position.file_index)), detail);
@@ -134,6 +150,13 @@ Status IngestReport::PrintSummary(OutputFormat format) const {
     detail = "Events that were not confirmed may be saved too.\n" + detail;
   }
   return AttachDetail(failure_->error, detail);
+}
+
+Status IngestReport::PrintDryRunSummary() const {
+  RETURN_IF_ERROR(FlushOutput());
+  PrintDiagnostic(fmt::format("Dry run: {} valid and {} invalid. Nothing was stored.",
+                              FormatCount(inserted_count_, "event"), rejected_count_));
+  return failure_ ? failure_->error : OkStatus();
 }
 
 }  // namespace waybill

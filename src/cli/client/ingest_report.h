@@ -23,16 +23,18 @@ struct InputPosition {
 // Where the events of one batch come from.
 struct BatchSource {
   size_t file_index = 0;
-  const PositionMap& positions;
+  const InputBatch& batch;
 
-  InputPosition GetStart() const { return {file_index, positions.FindPosition(1).line}; }
+  InputPosition GetStart() const { return {file_index, batch.positions.FindPosition(1).line}; }
 };
 
 // Translates the line numbers in the API's responses, which count from the start of a batch, to
 // those of the input files.
 class IngestReport {
  public:
-  explicit IngestReport(std::vector<std::string> file_names) : file_names_(std::move(file_names)) {}
+  // An endless input, a followed file or a topic, has no line before which all is saved.
+  IngestReport(std::vector<std::string> file_names, bool is_endless)
+      : file_names_(std::move(file_names)), is_endless_(is_endless) {}
 
   // Prints each rejected event to standard error.
   void AddOutcome(const BatchSource& source, const BatchOutcome& outcome);
@@ -42,6 +44,10 @@ class IngestReport {
   void AddFailure(InputPosition position, Status error);
   // For the only event of source, which was not sent. cause is its InputBatch::event_error.
   void AddInvalidEvent(const BatchSource& source, const Status& cause, bool should_continue);
+  // A dry run has printed these valid events.
+  void AddPrintedEvents(uint64_t count) { inserted_count_ += count; }
+  void AddRejectedLines(const BatchSource& source,
+                        const std::vector<BatchOutcome::RejectedLine>& lines);
   void SetUnsentFiles(std::vector<UnsentFile> files) { unsent_files_ = std::move(files); }
 
   bool HasFailed() const { return failure_.has_value(); }
@@ -49,16 +55,23 @@ class IngestReport {
   bool HasFailedBefore(InputPosition position) const {
     return failure_ && failure_->position <= position;
   }
+  // Replaces the line of a request body in message by the position in the input.
+  std::string TranslateMessage(const BatchSource& source, std::string_view message) const;
+  const std::string& GetInputName(const BatchSource& source) const;
   uint64_t GetSavedCount() const { return inserted_count_ + duplicate_count_; }
 
   // Records a failure if every event was rejected, or if a rejection may hide other events.
   void CheckRejections();
   // Returns the failure, if there is one.
   Status PrintSummary(OutputFormat format) const;
+  // The same, but to standard error, because standard output has the events.
+  Status PrintDryRunSummary() const;
 
  private:
   struct Rejection {
     InputPosition position;
+    std::string input_name;
+    std::optional<int32_t> partition;
     std::optional<std::string> field;
     std::string message;
   };
@@ -67,13 +80,13 @@ class IngestReport {
     Status error;
   };
 
-  std::string FormatMessage(size_t file_index, const RecordPosition& position,
+  std::string FormatMessage(const BatchSource& source, uint64_t body_line,
                             std::string_view cause) const;
-  std::string TranslateMessage(const BatchSource& source, std::string_view message) const;
-  void AddRejection(Rejection rejection);
+  void AddRejection(const BatchSource& source, BatchOutcome::RejectedLine line);
   Json BuildJsonSummary() const;
 
   std::vector<std::string> file_names_;
+  bool is_endless_;
   uint64_t inserted_count_ = 0;
   uint64_t duplicate_count_ = 0;
   // Of duplicate_count_, those that an unconfirmed attempt of this command may have inserted.

@@ -3,9 +3,8 @@
 #include <optional>
 
 #include "common/bytes.h"
-#include "event/input/csv_escapes.h"
 #include "event/input/csv_values.h"
-#include "event/input/record.h"
+#include "event/input/record_reader.h"
 
 namespace waybill {
 
@@ -14,9 +13,20 @@ inline constexpr size_t kMaxFileZstdWindowSize = 128 * kMiB;
 
 // What the flags and the file name state about an input.
 struct InputDialect {
+  void ConfigureReader(RecordReader& reader) const {
+    reader.SetCsvKeyNames(key_names);
+    reader.ResumeInput(first_line, csv_header);
+  }
+
   std::optional<BatchFormat> format;  // As in RecordReader.
   DecimalMark decimal_mark = DecimalMark::kUnstated;
   CsvEscapes escapes = CsvEscapes::kUnstated;
+  std::optional<CsvKeyNames> key_names;  // With a mapping.
+
+  // A followed file has no end to wait for, and may be read from within.
+  bool is_followed = false;
+  uint64_t first_line = 1;
+  std::optional<CsvHeader> csv_header;
 };
 
 }  // namespace waybill

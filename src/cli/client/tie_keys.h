@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
-#include <optional>
 #include <string_view>
 #include <utility>
 
@@ -15,14 +14,17 @@ namespace waybill {
 // their commits, so two bodies that share a key must not be in flight together.
 class TieKeys {
  public:
+  TieKeys() = default;
   // Of options, only the format, the decimal mark and the time zone matter.
-  TieKeys(std::string_view body, BatchOptions options);
+  TieKeys(std::string_view body, const BatchOptions& options) { AddBody(body, options); }
 
+  void AddBody(std::string_view body, BatchOptions options);
   bool MayOverlap(const TieKeys& other) const;
 
  private:
-  // Absent if an event is invalid here. A node, with its own tzdata, may still accept it.
-  std::optional<absl::flat_hash_set<std::pair<uint64_t, int64_t>>> keys_;
+  absl::flat_hash_set<std::pair<uint64_t, int64_t>> keys_;
+  // An event is invalid here. A node, with its own tzdata, may still accept it.
+  bool has_unknown_key_ = false;
 };
 
 }  // namespace waybill

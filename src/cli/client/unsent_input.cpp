@@ -101,8 +101,9 @@ Status UnsentInputWriter::SaveRemainder(size_t file_index, BatchReader& reader) 
 }
 
 void UnsentInputWriter::SyncFiles() {
-  for (const auto& [key, output] : outputs_) {
-    if (output.file.Get() >= 0) PrintWarning(SyncFileAndDirectory(output.file, output.path));
+  for (auto& [key, output] : outputs_) {
+    if (output.file.Get() < 0 || std::exchange(output.is_synced, true)) continue;
+    PrintWarning(SyncFileAndDirectory(output.file, output.path));
   }
 }
 
@@ -114,20 +115,25 @@ std::vector<UnsentFile> UnsentInputWriter::CloseFiles() {
 void UnsentInputWriter::SaveRecords(Key key, const InputBatch& batch, size_t first_index,
                                     size_t count) {
   if (count == 0) return;
+  const InputBatch& original = batch.GetOriginal();
   std::string lines;
   for (size_t index = first_index; index < first_index + count; ++index) {
-    const std::string_view text = batch.GetRecordText(index);
+    const size_t original_index = batch.GetOriginalIndex(index);
+    if (index > first_index && original_index == batch.GetOriginalIndex(index - 1)) continue;
+    const std::string_view text = original.GetRecordText(original_index);
     // Only an array can contain an invalid event that is no object.
-    const bool needs_array = batch.format == BatchFormat::kJson && !text.starts_with('{');
+    const bool needs_array = original.format == BatchFormat::kJson && !text.starts_with('{');
     lines.append(needs_array ? "[" : "").append(text).append(needs_array ? "]\n" : "\n");
   }
-  AppendBytes(key, kExtensions[size_t(batch.format)],
-              batch.format == BatchFormat::kJson ? "" : batch.GetPrefix(), lines);
+  AppendBytes(key, kExtensions[size_t(original.format)],
+              original.format == BatchFormat::kJson ? "" : original.GetPrefix(), lines);
 }
 
 void UnsentInputWriter::AppendBytes(Key key, std::string_view extension, std::string_view header,
                                     std::string_view bytes) {
   Output& output = outputs_[key];
+  // The files of a followed log may have different columns.
+  if (std::exchange(output.header, header) != header) CloseFile(output, key.second);
   while (output.directory_index < directories_.size()) {
     const Status status = AppendToFile(output, key.second, extension, header, bytes);
     if (status.ok()) return;
@@ -158,6 +164,7 @@ Status UnsentInputWriter::AppendToFile(Output& output, UnsentKind kind, std::str
   const uint64_t offset = is_new ? header.size() : output.size;
   RETURN_IF_ERROR(WriteFileRange(output.file, output.path, offset, bytes));
   output.size = offset + bytes.size();
+  output.is_synced = false;
   // A feed may run for weeks after its first rejection.
   if (is_new && kind == UnsentKind::kRejected) {
     PrintDiagnostic("writing the rejected events to " + EscapeText(output.path));

@@ -52,7 +52,9 @@ class UnsentInputWriter {
   struct Output {
     FileDescriptor file;
     std::string path;
+    std::string header;
     uint64_t size = 0;
+    bool is_synced = false;
     size_t directory_index = 0;
   };
 

@@ -3,11 +3,11 @@
 #include "cli/client/cluster_commands.h"
 #include "cli/client/export.h"
 #include "cli/client/get.h"
-#include "cli/client/ingest.h"
 #include "cli/client/quarantine.h"
 #include "cli/client/query.h"
 #include "cli/client/verify.h"
 #include "cli/flags/client_command.h"
+#include "cli/flags/ingest_flags.h"
 #include "event/event_limits.h"
 
 namespace waybill {
@@ -69,59 +69,6 @@ void AddRepairCommands(CommandSet& commands) {
   purge->add_flag("--all", options.is_all, "Delete every entry")->excludes("id");
   purge->add_flag("--allow-data-loss", options.allows_data_loss,
                   "Also delete entries with events that the cluster does not store");
-}
-
-void AddIngestCommand(CommandSet& commands) {
-  auto& options = commands.CreateOptions<IngestOptions>();
-  CLI::App& command =
-      AddClientCommand(commands, "ingest", "Save the events in files", options, RunIngest);
-  command
-      .add_option("files", options.paths,
-                  "Input files, optionally in gzip or zstd; - is standard input")
-      ->required();
-  command
-      .add_option("--format", options.format_name, "By default, from the extension or the contents")
-      ->check(CLI::IsMember({"ndjson", "json", "csv"}));
-  command.add_flag_callback(
-      "--decimal-comma", [&options] { options.decimal_mark = DecimalMark::kComma; },
-      "In CSV, read 1,250 as 1.25 and 1.250 as 1250");
-  command
-      .add_flag_callback(
-          "--decimal-point", [&options] { options.decimal_mark = DecimalMark::kPoint; },
-          "In CSV, read 1.250 as 1.25 and 1,250 as 1250")
-      ->excludes("--decimal-comma");
-  command.add_flag_callback(
-      "--backslash-escapes", [&options] { options.escapes = CsvEscapes::kBackslash; },
-      "In CSV, decode the escapes and null markers of a database dump");
-  command
-      .add_flag_callback(
-          "--no-backslash-escapes", [&options] { options.escapes = CsvEscapes::kNone; },
-          "In CSV, read every backslash as text")
-      ->excludes("--backslash-escapes");
-  command.add_flag("--no-check-ids", options.accepts_any_id,
-                   "Accept ids that are padded, or look rounded or decorated by a spreadsheet");
-  command.get_option("--timeout")
-      ->description("Seconds to keep retrying a request; for a pipe, by default without a limit")
-      ->each([&options](const std::string& /*value*/) { options.has_stated_timeout = true; });
-  command
-      .add_option("--unsent-dir", options.unsent_directory,
-                  "Directory for the input of a pipe that is not stored")
-      ->envname("WAYBILL_UNSENT_DIR")
-      ->check(CLI::ExistingDirectory)
-      ->capture_default_str();
-  command.add_option("--timezone", options.timezone, "IANA zone for times without an offset")
-      ->check(CheckNotEmpty);
-  command
-      .add_option("--on-invalid", options.on_invalid,
-                  "fail stops at an invalid event; report lists it and continues")
-      ->check(CLI::IsMember({"fail", "report"}))
-      ->capture_default_str();
-  command.add_option("--batch-size", options.batch_size, "Most events in one request")
-      ->check(MakeRangeValidator(1, kMaxRejectedEvents))  // So that each can be reported.
-      ->capture_default_str();
-  command.add_option("--concurrency", options.concurrency, "Most requests in flight")
-      ->check(MakeRangeValidator(1, kMaxConcurrency))
-      ->capture_default_str();
 }
 
 void AddRecordFlags(CLI::App& command, RecordOptions& options) {

@@ -17,12 +17,13 @@
 namespace waybill {
 namespace {
 
-CsvHeader MakeHeader(const CsvCells& row, std::string_view text, char delimiter) {
-  CsvHeader header{.delimiter = delimiter, .text = std::string(text)};
+CsvHeader MakeHeader(const CsvCells& row, std::string_view text, char delimiter,
+                     const std::optional<CsvKeyNames>& key_names) {
+  CsvHeader header{.delimiter = delimiter, .key_names = key_names, .text = std::string(text)};
   for (std::string_view name : row.GetCells()) {
     name = TrimTrailingWhitespace(name);
     while (name.starts_with(' ')) name.remove_prefix(1);
-    const size_t field_index = FindEventFieldInAnySpelling(name);
+    const size_t field_index = key_names ? kExtraFieldIndex : FindEventFieldInAnySpelling(name);
     header.columns.push_back(
         {.cell_index = header.columns.size(),
          .field_index = field_index,
@@ -42,8 +43,8 @@ void NormalizeExtraNames(const CsvCells& row, std::vector<CsvColumn>& columns) {
   for (CsvColumn& column : columns) absl::AsciiStrToLower(&column.name);
 }
 
-bool HasField(const CsvHeader& header, size_t field_index) {
-  return std::ranges::count(header.columns, field_index, &CsvColumn::field_index) > 0;
+bool HasColumn(const CsvHeader& header, const std::string& name) {
+  return std::ranges::count(header.columns, name, &CsvColumn::name) > 0;
 }
 
 // The name as it appears on a screen.
@@ -132,9 +133,12 @@ StatusOr<std::optional<char>> ParseDelimiterLine(std::string_view text) {
                    QuoteText(text));
 }
 
-StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> declared_delimiter) {
+StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> declared_delimiter,
+                                   const std::optional<CsvKeyNames>& key_names) {
   RETURN_IF_ERROR(ValidateUtf8(text));
-  std::string_view missing_columns = "shipment_id and event_time";
+  const CsvKeyNames keys = key_names.value_or(CsvKeyNames{
+      std::string(kFieldNames[kShipmentIdIndex]), std::string(kFieldNames[kEventTimeIndex])});
+  std::string missing_columns = keys.id + " and " + keys.time;
   CsvCells row;
   for (const char delimiter : kCsvDelimiters) {
     if (declared_delimiter.value_or(delimiter) != delimiter) continue;
@@ -143,21 +147,23 @@ StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> de
       return MakeError(StatusCode::kOutOfRange, "the CSV header has {} columns; the limit is {}",
                        row.GetCellCount(), kMaxCsvColumnCount);
     }
-    CsvHeader header = MakeHeader(row, text, delimiter);
-    const bool has_id = HasField(header, kShipmentIdIndex);
-    const bool has_time = HasField(header, kEventTimeIndex);
+    CsvHeader header = MakeHeader(row, text, delimiter, key_names);
+    const bool has_id = HasColumn(header, keys.id);
+    const bool has_time = HasColumn(header, keys.time);
     if (has_id && has_time) {
-      for (const CsvColumn& column : header.columns) RETURN_IF_ERROR(CheckColumnName(column));
+      for (const CsvColumn& column : header.columns) {
+        if (!key_names) RETURN_IF_ERROR(CheckColumnName(column));
+      }
       NormalizeExtraNames(row, header.columns);
       RETURN_IF_ERROR(SortColumns(header.columns));
       header.time_index =
-          std::ranges::find(header.columns, kEventTimeIndex, &CsvColumn::field_index)->cell_index;
+          std::ranges::find(header.columns, keys.time, &CsvColumn::name)->cell_index;
       const auto marker = std::ranges::find(header.columns, kCsvMarkerName, &CsvColumn::name);
       if (marker != header.columns.end()) header.marker_index = marker->cell_index;
       return header;
     }
     if (has_id || has_time) {
-      missing_columns = kFieldNames[has_id ? kEventTimeIndex : kShipmentIdIndex];
+      missing_columns = has_id ? keys.time : keys.id;
     }
   }
   return MakeError(
@@ -171,7 +177,7 @@ StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> de
 
 bool IsTimeCell(std::string_view cell) {
   return !cell.empty() && absl::ascii_isdigit(cell[0]) &&
-         ParseTimestamp(cell, absl::UTCTimeZone()).ok();
+         ParseInputTime(cell, absl::UTCTimeZone()).ok();
 }
 
 Status CheckNoAppendedHeader(std::string_view text, const CsvHeader& header) {
@@ -195,7 +201,7 @@ Status CheckNoAppendedHeader(std::string_view text, const CsvHeader& header) {
 StatusOr<bool> IsRepeatedHeader(std::string_view text, std::span<const std::string_view> cells,
                                 const CsvHeader& header) {
   if (HasTime(cells, header)) return false;
-  const StatusOr<CsvHeader> other = ParseCsvHeader(text, header.delimiter);
+  const StatusOr<CsvHeader> other = ParseCsvHeader(text, header.delimiter, header.key_names);
   if (other.ok() && other->columns == header.columns) return true;
   if (!other.ok() && !HasColumnNames(text, cells, header)) return false;
   return MakeError(

@@ -18,12 +18,19 @@ struct CsvColumn {
   bool operator==(const CsvColumn&) const = default;
 };
 
+// The columns that a mapping reads instead of shipment_id and event_time.
+struct CsvKeyNames {
+  std::string id;
+  std::string time;
+};
+
 struct CsvHeader {
   char delimiter = ',';
   // In the order of their names, which is about how a row stores extra fields.
   std::vector<CsvColumn> columns;
   size_t time_index = 0;               // The cell of event_time.
   std::optional<size_t> marker_index;  // The cell of the column kCsvMarkerName.
+  std::optional<CsvKeyNames> key_names;
   std::string text;
   uint64_t line_count = 1;  // Of text.
 
@@ -36,7 +43,9 @@ struct CsvHeader {
 StatusOr<std::optional<char>> ParseDelimiterLine(std::string_view text);
 
 // Without a declared delimiter, uses the one of kCsvDelimiters that yields the required columns.
-StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> declared_delimiter);
+// With key_names, those are required, and every name keeps its spelling.
+StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> declared_delimiter,
+                                   const std::optional<CsvKeyNames>& key_names = std::nullopt);
 
 // Whether cell has a valid time, if a time zone is given.
 bool IsTimeCell(std::string_view cell);

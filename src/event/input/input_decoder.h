@@ -43,6 +43,8 @@ class InputDecoder {
 
   bool IsAtEnd() const { return is_at_end_; }
   uint64_t GetDecompressedSize() const { return decompressed_size_; }
+  // Of the consumed bytes that it has not yet converted.
+  size_t GetPendingSize() const { return pending_bytes_.size(); }
   size_t GetMemorySize() const;
 
  private:

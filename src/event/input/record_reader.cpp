@@ -84,6 +84,16 @@ RecordReader::RecordReader(std::optional<BatchFormat> format,
 // After an oversized record, the buffer has several MiB, which the allocator would retain.
 RecordReader::~RecordReader() { FreeBuffer(buffer_); }
 
+void RecordReader::ResumeInput(uint64_t line, std::optional<CsvHeader> csv_header) {
+  if (!splitter_) return;  // The other reader has read no record either.
+  splitter_->SetLine(line);
+  if (!csv_header || format_ != BatchFormat::kCsv) return;
+  csv_header_ = std::move(csv_header);
+  has_csv_row_ = true;
+  splitter_->SetCsvDelimiter(csv_header_->delimiter);
+  SelectCsvEscapes().IgnoreError();  // The other reader has reported it.
+}
+
 StatusOr<bool> RecordReader::ReadRecord(Record& record) {
   while (splitter_) {
     ASSIGN_OR_RETURN(const bool has_record, splitter_->SplitRecord(text_, is_at_end_, record));
@@ -108,7 +118,7 @@ StatusOr<bool> RecordReader::ReadRecord(Record& record) {
     has_csv_row_ |= *is_event;
     if (*is_event) return true;
   }
-  if (is_at_end_ && csv_header_ && !has_csv_row_ &&
+  if (is_at_end_ && csv_header_ && !has_csv_row_ && !key_names_ &&
       std::ranges::any_of(csv_header_->columns, [&](const CsvColumn& column) {
         return IsTimeOfJoinedRow(*csv_header_, column);
       })) {
@@ -139,6 +149,12 @@ bool RecordReader::DecodeInput(std::string_view& input, bool is_last) {
 
 size_t RecordReader::GetRetainedSize() const {
   return should_retain_text_ && splitter_ ? splitter_->GetRemovedSize() : 0;
+}
+
+size_t RecordReader::GetUnreadSize() const {
+  const bool is_within_record = splitter_ && splitter_->IsWithinRecord();
+  return (is_within_record ? splitter_->GetRemovedSize() : 0) + text_.size() +
+         decoder_.GetPendingSize();
 }
 
 std::string_view RecordReader::GetRetainedText() const {
@@ -201,7 +217,7 @@ StatusOr<bool> RecordReader::ClassifyCsvRecord(Record& record) {
     ASSIGN_OR_RETURN(declared_delimiter_, ParseDelimiterLine(record.text));
     if (declared_delimiter_) return false;
   }
-  ASSIGN_OR_RETURN(csv_header_, ParseCsvHeader(record.text, declared_delimiter_));
+  ASSIGN_OR_RETURN(csv_header_, ParseCsvHeader(record.text, declared_delimiter_, key_names_));
   csv_header_->line_count = record.line_count;
   if (record.line_count > 1) {
     RETURN_IF_ERROR(CheckSingleCsvRow(record.text, *csv_header_, /*cells=*/{}));

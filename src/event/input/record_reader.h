@@ -26,6 +26,11 @@ class RecordReader {
   RecordReader& operator=(const RecordReader&) = delete;
   ~RecordReader();
 
+  // Call these before the first input.
+  void SetCsvKeyNames(std::optional<CsvKeyNames> names) { key_names_ = std::move(names); }
+  // The input continues one of which another reader has read the records before line.
+  void ResumeInput(uint64_t line, std::optional<CsvHeader> csv_header);
+
   // Returns false if the decoded text has no further record. record is valid until the next
   // DecodeInput. An error names its line, and is final.
   StatusOr<bool> ReadRecord(Record& record);
@@ -48,6 +53,10 @@ class RecordReader {
   // splitting: only DecodeInput and further calls may follow.
   std::string TakeRetainedText();
 
+  // Of the consumed UTF-8 that follows the last complete record. It is not valid after an error.
+  size_t GetUnreadSize() const;
+  // Absent until the first character has selected it.
+  std::optional<BatchFormat> FindFormat() const { return format_; }
   bool HasCsvHeader() const { return csv_header_.has_value(); }
   // These are valid once a record has been read.
   BatchFormat GetFormat() const { return *format_; }
@@ -85,6 +94,7 @@ class RecordReader {
   std::optional<uint64_t> failed_line_;
   std::optional<RecordSplitter> splitter_;
   std::optional<char> declared_delimiter_;
+  std::optional<CsvKeyNames> key_names_;
   std::optional<CsvHeader> csv_header_;
   bool has_csv_row_ = false;
   CsvCells csv_cells_;

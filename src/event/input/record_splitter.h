@@ -22,6 +22,8 @@ class RecordSplitter {
   void SetCsvDelimiter(char delimiter) { csv_delimiter_ = delimiter; }
   // From this call on, a backslash escapes a line end, and a quote is text.
   void EnableCsvEscapes() { has_csv_escapes_ = true; }
+  void SetLine(uint64_t line) { line_ = line; }
+  bool IsWithinRecord() const { return is_within_record_; }
   // The bytes that it has removed from text of the last record: the one that SplitRecord has
   // returned, refused or not yet completed.
   size_t GetRemovedSize() const { return removed_size_; }

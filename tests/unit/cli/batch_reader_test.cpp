@@ -51,7 +51,7 @@ TEST(BatchReaderTest, BatchesGiveTheRowsAndLinesOfTheWholeInput) {
       while (!reader.IsAtEnd()) {
         const InputBatch batch = reader.ReadBatch().value();
         ASSERT_LE(batch.positions.GetRecordCount(), max_event_count);
-        ASSERT_LE(batch.body.size(), BatchReader::kTargetBatchBytes + 3100);
+        ASSERT_LE(batch.body.size(), kTargetBatchBytes + 3100);
         const ParsedBatch parsed = ParseBatch(batch.body, options).value();
         rows += parsed.rows;
         for (const RejectedEvent& event : parsed.rejected) {

@@ -91,7 +91,7 @@ TEST(InputSpoolTest, FileAndUnreadInputAlwaysHaveEveryUnconfirmedRecord) {
       AppendRecords(reader.ReadBatch().value(), records);
       record_counts.push_back(records.size());
       confirmed_count += random() % (reader.GetBatchIndex() - confirmed_count + 1);
-      reader.ReleaseBatches(confirmed_count);
+      ASSERT_EQ(reader.ReleaseBatches(confirmed_count), OkStatus());
       if (random() % 16 != 0 && !reader.IsAtEnd()) continue;
       const auto kept_records =
           read_records(ReadSpoolFile(directory) + input.substr(reader.GetReadByteCount()));

@@ -1,0 +1,284 @@
+#include "cli/client/kafka_stream.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/str_split.h>
+#include <librdkafka/rdkafka.h>
+#include <syslog.h>
+
+#include <algorithm>
+#include <array>
+
+#include "event/byte_search.h"
+#include "event/event_limits.h"
+#include "event/input/record_reader.h"
+#include "event/json_text.h"
+#include "process/output.h"
+#include "process/system.h"
+
+namespace waybill {
+namespace {
+
+using std::chrono::steady_clock;
+
+template <typename Object, void (*kDestroy)(Object*)>
+using KafkaPointer = std::unique_ptr<Object, decltype([](Object* object) { kDestroy(object); })>;
+using Config = KafkaPointer<rd_kafka_conf_t, rd_kafka_conf_destroy>;
+using Consumer = KafkaPointer<rd_kafka_t, rd_kafka_destroy>;
+using Message = KafkaPointer<rd_kafka_message_t, rd_kafka_message_destroy>;
+using PartitionList =
+    KafkaPointer<rd_kafka_topic_partition_list_t, rd_kafka_topic_partition_list_destroy>;
+using Setting = std::pair<std::string, std::string>;
+using ErrorText = std::array<char, 512>;
+// The next offset of each partition.
+using Offsets = absl::flat_hash_map<int32_t, int64_t>;
+
+// Once a record has arrived, a batch waits this long for each further one.
+constexpr int kLingerTimeoutMs = 5;
+
+Status SetOption(rd_kafka_conf_t& config, const Setting& setting) {
+  ErrorText text{};
+  const auto& [key, value] = setting;
+  if (rd_kafka_conf_set(&config, key.c_str(), value.c_str(), text.data(), text.size()) ==
+      RD_KAFKA_CONF_OK) {
+    return OkStatus();
+  }
+  return MakeError(StatusCode::kInvalidArgument, "Kafka option {}: {}", key, text.data());
+}
+
+StatusOr<std::vector<Setting>> ReadUserSettings(const KafkaOptions& options) {
+  std::vector<std::string> lines;
+  if (!options.settings_path.empty()) {
+    ASSIGN_OR_RETURN(const std::string text, ReadWholeFile(options.settings_path));
+    lines = absl::StrSplit(text, absl::ByAnyChar("\r\n"), absl::SkipWhitespace());
+    std::erase_if(lines, [](const std::string& line) { return line.starts_with('#'); });
+  }
+  lines.insert(lines.end(), options.settings.begin(), options.settings.end());
+  std::vector<Setting> settings;
+  for (const std::string& line : lines) {
+    // The error omits the line, which may be a password.
+    if (line.find('=') == std::string::npos) {
+      return MakeError(StatusCode::kInvalidArgument, "Kafka option number {} is not KEY=VALUE",
+                       settings.size() + 1);
+    }
+    settings.push_back(absl::StrSplit(line, absl::MaxSplits('=', 1)));
+  }
+  return settings;
+}
+
+void PrintLogLine(const rd_kafka_t* /*consumer*/, int level, const char* /*facility*/,
+                  const char* text) {
+  if (level != LOG_INFO) PrintDiagnostic("kafka: " + EscapeText(text));
+}
+
+StatusOr<Config> BuildConfig(const KafkaOptions& options) {
+  // The library commits only the offsets that ReleaseBatches stores, also before a rebalance.
+  const std::vector<Setting> fixed_settings = {{"bootstrap.servers", options.brokers},
+                                               {"group.id", options.group},
+                                               {"enable.auto.offset.store", "false"},
+                                               {"enable.auto.commit", "true"}};
+  std::vector<Setting> settings = {{"client.id", "waybill"},
+                                   {"auto.offset.reset", "earliest"},
+                                   {"auto.commit.interval.ms", "1000"},
+                                   {"check.crcs", "true"}};
+  ASSIGN_OR_RETURN(const std::vector<Setting> user_settings, ReadUserSettings(options));
+  for (const Setting& setting : user_settings) {
+    const auto fixed = std::ranges::find(fixed_settings, setting.first, &Setting::first);
+    if (fixed != fixed_settings.end() && *fixed != setting) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "Kafka option {} cannot be changed: ingest sets it to {}", fixed->first,
+                       fixed->second);
+    }
+    settings.push_back(setting);
+  }
+  settings.insert(settings.end(), fixed_settings.begin(), fixed_settings.end());
+  Config config(rd_kafka_conf_new());
+  for (const Setting& setting : settings) RETURN_IF_ERROR(SetOption(*config, setting));
+  rd_kafka_conf_set_log_cb(config.get(), PrintLogLine);
+  return config;
+}
+
+// After any other error the library may skip records, as it does those with a wrong checksum.
+bool IsTransientError(rd_kafka_resp_err_t error) {
+  constexpr std::array kErrors = {RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART,
+                                  RD_KAFKA_RESP_ERR_LEADER_NOT_AVAILABLE,
+                                  RD_KAFKA_RESP_ERR_REQUEST_TIMED_OUT,
+                                  RD_KAFKA_RESP_ERR_COORDINATOR_LOAD_IN_PROGRESS,
+                                  RD_KAFKA_RESP_ERR_COORDINATOR_NOT_AVAILABLE,
+                                  RD_KAFKA_RESP_ERR_NOT_COORDINATOR,
+                                  RD_KAFKA_RESP_ERR__UNKNOWN_PARTITION,
+                                  RD_KAFKA_RESP_ERR__MAX_POLL_EXCEEDED,
+                                  RD_KAFKA_RESP_ERR__PARTITION_EOF,
+                                  RD_KAFKA_RESP_ERR__TRANSPORT,
+                                  RD_KAFKA_RESP_ERR__TIMED_OUT,
+                                  RD_KAFKA_RESP_ERR__ALL_BROKERS_DOWN};
+  return std::ranges::count(kErrors, error) > 0;
+}
+
+// Returns the JSON values in text, each as one line.
+StatusOr<std::vector<std::string>> SplitValues(std::string_view text) {
+  std::vector<std::string> lines;
+  RecordReader reader(BatchFormat::kJson, ContentEncoding::kIdentity, /*max_window_size=*/0);
+  for (Record record;;) {
+    ASSIGN_OR_RETURN(const bool has_record, reader.ReadRecord(record));
+    if (!has_record) {
+      if (reader.IsAtEnd()) return lines;
+      reader.DecodeInput(text, /*is_last=*/true);
+      continue;
+    }
+    if (record.text.empty()) return record.MakeSizeError();
+    if (!record.text.starts_with('{')) {
+      return MakeError(StatusCode::kInvalidArgument, "expected a JSON object, got {}",
+                       TruncateText(record.text));
+    }
+    // Like a line end, a tab is white space between tokens and invalid within a string.
+    std::ranges::replace_if(
+        lines.emplace_back(record.text), [](char byte) { return byte == '\n' || byte == '\r'; },
+        '\t');
+  }
+}
+
+class KafkaStream final : public BatchStream {
+ public:
+  KafkaStream(Consumer consumer, std::string topic, size_t max_event_count)
+      : consumer_(std::move(consumer)),
+        topic_(std::move(topic)),
+        max_event_count_(max_event_count) {}
+  ~KafkaStream() override { rd_kafka_consumer_close(consumer_.get()); }
+
+  StatusOr<InputBatch> ReadBatch() override {
+    if (batches_.empty()) {
+      RETURN_IF_ERROR(error_);
+      error_ = PollBatches();
+    }
+    InputBatch batch = std::move(batches_.front());
+    batches_.pop_front();
+    ++batch_index_;
+    return batch;
+  }
+
+  bool CanReleaseBatches(uint64_t end_index) const override {
+    return offsets_.HasPositionBefore(end_index);
+  }
+
+  Status ReleaseBatches(uint64_t end_index) override {
+    while (CanReleaseBatches(end_index)) {
+      const PartitionList partitions(rd_kafka_topic_partition_list_new(0));
+      for (const auto& [partition, offset] : offsets_.TakeOldestPosition()) {
+        rd_kafka_topic_partition_list_add(partitions.get(), topic_.c_str(), partition)->offset =
+            offset;
+      }
+      // It refuses a revoked partition, whose next owner then sends those records again.
+      rd_kafka_offsets_store(consumer_.get(), partitions.get());
+    }
+    return OkStatus();
+  }
+
+  uint64_t GetReadByteCount() const override { return read_size_; }
+
+ private:
+  // Appends one batch or more to batches_: each invalid record alone, and then the valid ones.
+  Status PollBatches() {
+    Offsets offsets;
+    Status status;
+    const auto deadline = steady_clock::now() + kMaxBatchDelay;
+    batches_.emplace_back();
+    InputBatch batch;
+    batch.body.reserve(last_body_size_ + last_body_size_ / 8);
+    for (size_t count = 0; status.ok() && count < max_event_count_ && !IsBatchFull(batch);) {
+      Message message(rd_kafka_consumer_poll(consumer_.get(), 0));
+      if (!message && steady_clock::now() < deadline) {
+        message.reset(rd_kafka_consumer_poll(
+            consumer_.get(), count == 0 ? int(kMaxBatchDelay.count()) : kLingerTimeoutMs));
+      }
+      if (!message) break;
+      if (message->err != RD_KAFKA_RESP_ERR_NO_ERROR) {
+        status = CheckError(*message);
+        break;
+      }
+      ++count;
+      AppendRecord(*message, batch);
+      offsets[message->partition] = message->offset + 1;
+    }
+    last_body_size_ = batch.body.size();
+    batches_.back() = std::move(batch);
+    if (!offsets.empty()) {
+      offsets_.AddPosition(batch_index_ + batches_.size() - 1, std::move(offsets));
+    }
+    return status;
+  }
+
+  bool IsBatchFull(const InputBatch& batch) const {
+    return batch.positions.GetRecordCount() >= max_event_count_ ||
+           batch.body.size() >= kTargetBatchBytes || batches_.size() > kMaxInvalidRecordCount;
+  }
+
+  Status CheckError(const rd_kafka_message_t& message) const {
+    const std::string text = fmt::format("topic {}: {}", topic_, rd_kafka_message_errstr(&message));
+    if (!IsTransientError(message.err)) return absl::FailedPreconditionError(text);
+    PrintDiagnostic("kafka: " + EscapeText(text));
+    return OkStatus();
+  }
+
+  void AppendRecord(const rd_kafka_message_t& message, InputBatch& batch) {
+    read_size_ += message.len;
+    EventOrigin origin{.line = uint64_t(message.offset), .partition = message.partition};
+    const std::string_view value(static_cast<const char*>(message.payload), message.len);
+    const std::string_view text = TrimTrailingWhitespace(value);
+    if (text.starts_with('{') && text.size() <= kMaxEventSize &&
+        FindAnyByte<4>(text, 0, '\n', '\r') == text.size()) {
+      return batch.AppendLine(text, origin);
+    }
+    if (text.empty()) return;  // A tombstone.
+    const StatusOr<std::vector<std::string>> lines = SplitValues(text);
+    if (!lines.ok()) {
+      InputBatch invalid_record{.event_error = lines.status()};
+      invalid_record.AppendLine(value, origin);
+      batches_.insert(batches_.end() - 1, std::move(invalid_record));
+      return;
+    }
+    for (size_t index = 0; index < lines->size(); ++index) {
+      if (lines->size() > 1) origin.array_index = index;
+      batch.AppendLine((*lines)[index], origin);
+    }
+  }
+
+  static constexpr size_t kMaxInvalidRecordCount = 100;
+
+  Consumer consumer_;
+  std::string topic_;
+  size_t max_event_count_;
+  std::deque<InputBatch> batches_;  // Polled, and not yet returned.
+  Status error_;                    // Follows batches_.
+  ResumeQueue<Offsets> offsets_;
+  size_t last_body_size_ = 0;
+  uint64_t read_size_ = 0;
+};
+
+}  // namespace
+
+StatusOr<std::unique_ptr<BatchStream>> OpenKafkaStream(const KafkaOptions& options,
+                                                       size_t max_event_count) {
+  // The library would read it as a pattern, and offsets are stored by the topic's name.
+  if (options.topic.starts_with('^')) {
+    return MakeError(StatusCode::kInvalidArgument, "--topic {} is a pattern; expected one name",
+                     options.topic);
+  }
+  ASSIGN_OR_RETURN(Config config, BuildConfig(options));
+  ErrorText text{};
+  Consumer consumer(rd_kafka_new(RD_KAFKA_CONSUMER, config.get(), text.data(), text.size()));
+  if (!consumer) {
+    return MakeError(StatusCode::kInvalidArgument, "cannot create the Kafka consumer: {}",
+                     text.data());
+  }
+  std::ignore = config.release();  // The consumer owns it.
+  rd_kafka_poll_set_consumer(consumer.get());
+  const PartitionList topics(rd_kafka_topic_partition_list_new(1));
+  rd_kafka_topic_partition_list_add(topics.get(), options.topic.c_str(), RD_KAFKA_PARTITION_UA);
+  if (const rd_kafka_resp_err_t error = rd_kafka_subscribe(consumer.get(), topics.get())) {
+    return MakeError(StatusCode::kInvalidArgument, "cannot subscribe to topic {}: {}",
+                     options.topic, rd_kafka_err2str(error));
+  }
+  return std::make_unique<KafkaStream>(std::move(consumer), options.topic, max_event_count);
+}
+
+}  // namespace waybill

@@ -1,0 +1,9 @@
+#pragma once
+
+#include "cli/flags/command_set.h"
+
+namespace waybill {
+
+void AddIngestCommand(CommandSet& commands);
+
+}  // namespace waybill

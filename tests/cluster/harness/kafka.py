@@ -1,0 +1,54 @@
+"""librdkafka's mock cluster, which speaks Kafka's protocol on a loopback port.
+
+It creates a topic with four partitions at its first use, and keeps about 5 MiB of each.
+"""
+
+import contextlib
+
+import confluent_kafka
+
+from harness.waiting import TIMEOUT_SECONDS
+
+PARTITION_COUNT = 4
+TOPIC = "scans"
+GROUP = "waybill"
+# The mock cluster waits for the session timeout, less a second, in each later rebalance.
+SESSION_OPTIONS = ("session.timeout.ms=6000", "heartbeat.interval.ms=500")
+
+
+class MockKafka:
+    def __init__(self):
+        self.producer = confluent_kafka.Producer(
+            {"test.mock.num.brokers": 1, "compression.type": "zstd", "linger.ms": 50}
+        )
+        [broker] = self.producer.list_topics(TOPIC, TIMEOUT_SECONDS).brokers.values()
+        self.address = f"{broker.host}:{broker.port}"
+        self.observer = confluent_kafka.Consumer(
+            {"bootstrap.servers": self.address, "group.id": GROUP, "enable.auto.commit": False}
+        )
+        options = (f"--kafka-option={option}" for option in SESSION_OPTIONS)
+        self.flags = ("--kafka", self.address, "--topic", TOPIC, "--group", GROUP, *options)
+
+    def produce_records(self, values, partition=None):
+        """Without a partition, use each in turn."""
+        for index, value in enumerate(values):
+            selected_partition = index % PARTITION_COUNT if partition is None else partition
+            self.producer.produce(TOPIC, value, partition=selected_partition)
+            if index % 50_000 == 49_999:
+                self.producer.flush(TIMEOUT_SECONDS)
+        assert self.producer.flush(TIMEOUT_SECONDS) == 0
+
+    def count_committed_records(self):
+        partitions = [confluent_kafka.TopicPartition(TOPIC, n) for n in range(PARTITION_COUNT)]
+        committed = self.observer.committed(partitions, TIMEOUT_SECONDS)
+        return sum(max(partition.offset, 0) for partition in committed)
+
+
+@contextlib.contextmanager
+def start_mock_kafka():
+    kafka = MockKafka()
+    try:
+        yield kafka
+    finally:
+        kafka.observer.close()
+        del kafka.observer, kafka.producer

@@ -1,0 +1,244 @@
+"""`waybill ingest --follow` sends each whole line of a log, through rotations and restarts."""
+
+import contextlib
+import gzip
+import json
+import os
+import random
+import shutil
+
+import pytest
+
+from harness.commands import run_waybill, start_waybill
+from harness.events import decode_ndjson, encode_ndjson, make_event, make_shipment_id, make_timeline
+from harness.input_formats import encode_events
+from harness.mock_server import format_response, serve_responses
+from harness.waiting import wait_until
+
+
+class Log:
+    def __init__(self, directory, url, name="scans.log"):
+        self.path = directory / name
+        self.checkpoint_path = directory / "checkpoint"
+        self.rejects_path = directory / "rejects"
+        self.arguments = "ingest", "--follow", self.path, "--checkpoint", self.checkpoint_path
+        self.url = url
+
+    def append_text(self, text):
+        with self.path.open("a") as file:
+            file.write(text)
+
+    def get_rotated_path(self, suffix):
+        return self.path.with_name(f"{self.path.name}.{suffix}")
+
+    def rotate_file(self, method, suffix=1):
+        rotated_path = self.get_rotated_path(suffix)
+        if method == "copytruncate":
+            shutil.copy(self.path, rotated_path)
+            os.truncate(self.path, 0)
+            return
+        self.path.rename(rotated_path)
+        self.path.touch()
+        if method == "compress":
+            compressed_path = self.get_rotated_path(f"{suffix}.gz")
+            compressed_path.write_bytes(gzip.compress(rotated_path.read_bytes()))
+            shutil.copystat(rotated_path, compressed_path)
+            rotated_path.unlink()
+
+    @contextlib.contextmanager
+    def follow_file(self, *flags):
+        arguments = *self.arguments, "--json", "--endpoint", self.url, *flags
+        with start_waybill(self.path.with_name("ingest"), *arguments) as command:
+            wait_until(self.checkpoint_path.exists, "the first checkpoint")
+            yield command
+
+    def read_rejects(self):
+        return decode_ndjson(self.rejects_path.read_text())
+
+
+@pytest.fixture
+def log(api, tmp_path):
+    return Log(tmp_path, api.url)
+
+
+def wait_for_timeline(api, command, events):
+    def has_events():
+        assert command.is_running(), command.read_stderr()
+        timeline = api.get_timeline(events[0]["shipment_id"], limit=10_000)["events"]
+        return len(timeline) >= len(events) and timeline
+
+    assert wait_until(has_events, "the events") == events
+
+
+def stop_command(command):
+    command.process.terminate()
+    command.wait_for_exit()
+    return json.loads(command.read_stdout())
+
+
+@pytest.mark.parametrize("format_name", ["ndjson", "csv"])
+def test_restart_continues_after_the_last_whole_line(api, log, format_name):
+    events = [event | {"city": "Bonn"} for event in make_timeline(4)]
+    text = encode_events(events, format_name)
+    offset = text.rindex("Bonn") + 2
+    with log.follow_file() as command:
+        log.append_text(text[:offset])
+        wait_for_timeline(api, command, events[:3])
+        assert stop_command(command)["inserted"] == 3
+    log.append_text(text[offset:] + "invalid\n")
+    with log.follow_file("--rejects", log.rejects_path) as command:
+        wait_for_timeline(api, command, events)
+        summary = stop_command(command)
+    assert (summary["inserted"], summary["duplicates"]) == (1, 0)
+    [entry] = log.read_rejects()
+    assert (entry["line"], entry["record"]) == (text.count("\n") + 1, "invalid")
+
+
+@pytest.mark.parametrize("method", ["rename", "copytruncate", "compress"])
+def test_rotations_while_stopped_are_sent_in_order(api, log, method):
+    shipment_id = make_shipment_id()
+    events = [make_event(shipment_id, sequence=index) for index in range(5)]
+    log.get_rotated_path(9).write_text(encode_ndjson([make_event(shipment_id, status="older")]))
+    log.append_text(encode_ndjson(events[:1]))
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, events[:1])
+        stop_command(command)
+    for suffix, event in zip((3, 2, 1), events[1:4], strict=True):
+        log.append_text(encode_ndjson([event]))
+        log.rotate_file(method, suffix)
+    log.append_text(encode_ndjson(events[4:]))
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, events)
+        assert stop_command(command)["duplicates"] == (method == "compress")
+
+
+@pytest.mark.parametrize("method", ["rename", "copytruncate"])
+def test_partial_row_of_a_rotated_file_is_not_joined(api, log, method):
+    events = make_timeline(3)
+    header, *rows = encode_events(events, "csv").splitlines(keepends=True)
+    log.append_text(header + rows[0] + "S1")
+    with log.follow_file("--unsent-dir", log.path.parent) as command:
+        wait_for_timeline(api, command, events[:1])
+        log.rotate_file(method)
+        log.append_text(header + rows[1])
+        wait_for_timeline(api, command, events[:2])
+        wait_until(lambda: "ends within this line" in command.read_stderr(), "the rejection")
+        log.append_text(rows[2])
+        wait_for_timeline(api, command, events)
+        [saved_file] = stop_command(command)["unsent_files"]
+    with open(saved_file["path"]) as file:
+        assert file.read().endswith("\nS1\n")
+
+
+def test_csv_without_a_new_header_keeps_its_columns_and_rejects_the_rest_of_a_row(api, log):
+    events = make_timeline(4)
+    header, *rows = encode_events(events, "csv").splitlines(keepends=True)
+    log.append_text(header + rows[0] + rows[1][:5])
+    with log.follow_file("--rejects", log.rejects_path) as command:
+        wait_for_timeline(api, command, events[:1])
+        log.rotate_file("copytruncate", 2)
+        log.append_text(rows[1][5:] + rows[2])
+        wait_for_timeline(api, command, [events[0], events[2]])
+        wait_until(lambda: len(log.read_rejects()) == 2, "both parts of the row")
+        stop_command(command)
+    assert {entry["record"] for entry in log.read_rejects()} == {rows[1][:5], rows[1][5:].strip()}
+    assert api.get_timeline(events[0]["shipment_id"][5:])["events"] == []
+
+
+def test_writer_that_keeps_a_renamed_file_open_loses_no_line(api, log):
+    events = make_timeline(4)
+    lines = encode_ndjson(events).encode().splitlines(keepends=True)
+    with log.path.open("wb", buffering=0) as old_file, log.follow_file() as command:
+        old_file.write(lines[0] + lines[2][:9])
+        wait_for_timeline(api, command, events[:1])
+        log.path.rename(log.path.with_name("archive"))
+        log.path.write_bytes(lines[1])
+        wait_for_timeline(api, command, events[:2])
+        old_file.write(lines[2][9:] + lines[3].strip())
+        wait_for_timeline(api, command, events[:3])
+        old_file.close()
+        wait_for_timeline(api, command, events)
+        assert stop_command(command)["rejected_count"] == 0
+
+
+def test_truncation_under_a_writer_without_append_mode(api, log):
+    events = make_timeline(2)
+    with log.path.open("wb", buffering=0) as file, log.follow_file() as command:
+        file.write(encode_ndjson(events[:1]).encode())
+        wait_for_timeline(api, command, events[:1])
+        os.truncate(log.path, 0)
+        file.write(encode_ndjson(events[1:]).encode())
+        wait_for_timeline(api, command, events)
+    assert "has no rotated copy" in command.read_stderr()
+
+
+def test_checkpoint_does_not_pass_an_unconfirmed_line(api, log):
+    events = make_timeline(4)
+    confirmed_bodies = []
+
+    def handle_request(_target, body):
+        if events[1]["event_time"].encode() in body:
+            return format_response('{"error": {"message": "no quorum"}}', 503)
+        confirmed_bodies.append(body)
+        return format_response('{"inserted": 1, "duplicates": 0, "token": "t"}')
+
+    log.append_text(encode_ndjson(events))
+    with serve_responses(handle_request) as log.url, log.follow_file("--batch-size=1") as command:
+        wait_until(lambda: len(confirmed_bodies) == 3, "the other batches")
+        command.process.terminate()
+        command.wait_for_exit(1)
+    log.url = api.url
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, events[1:])
+
+
+@pytest.mark.parametrize("random_seed", [1, 2])
+def test_random_rotations_and_kills_lose_no_line(api, log, random_seed):
+    rng = random.Random(random_seed)
+    events = [event | {"description": "x" * 500} for event in make_timeline(6000)]
+    lines = encode_ndjson(events).splitlines(keepends=True)
+    log.path.touch()
+    with contextlib.ExitStack() as stack:
+        command = stack.enter_context(log.follow_file())
+        index = 0
+        while index < len(lines):
+            line_count = rng.choice([1, 20, 300])
+            log.append_text("".join(lines[index : index + line_count]))
+            index += line_count
+            action = rng.choice(["rename", "copytruncate", "compress", "kill", "read", "read"])
+            if action == "kill":
+                stack.close()
+                command = stack.enter_context(log.follow_file())
+            elif action == "read":
+                api.get_timeline(events[0]["shipment_id"], limit=10_000)
+            else:
+                log.rotate_file(action, index)
+        wait_for_timeline(api, command, events)
+
+
+@pytest.mark.parametrize(
+    ("contents", "message"),
+    [
+        (b"shipment_id,event_time,weight_kg\nS1,1772716680000,1.250\n", "--decimal-point"),
+        (b'[{"shipment_id": "S1"},\n', "not a JSON array"),
+        (gzip.compress(b"{}\n"), "uncompressed"),
+    ],
+    ids=["decimal_mark", "array", "gzip"],
+)
+def test_file_that_needs_an_end_is_refused(api, log, contents, message):
+    log.path.write_bytes(contents)
+    result = run_waybill(*log.arguments, "--endpoint", api.url, expected_exit_code=1)
+    assert message in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("contents", "message"),
+    [
+        ("{", "is not a checkpoint"),
+        ('{"version": 1, "file": "other", "inode": 1, "positions": []}', "checkpoint of other"),
+    ],
+)
+def test_foreign_checkpoint_is_refused_and_kept(api, log, contents, message):
+    log.checkpoint_path.write_text(contents)
+    result = run_waybill(*log.arguments, "--endpoint", api.url, expected_exit_code=1)
+    assert message in result.stderr and log.checkpoint_path.read_text() == contents
