@@ -5,7 +5,7 @@ waybill_add_mutation(unchecked_pages part part_format.cpp
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(waybill_fuzzer EXCLUDE_FROM_ALL ${sources})
 target_link_libraries(waybill_fuzzer PRIVATE
-  mutation_unchecked_pages waybill_coordinator waybill_gateway waybill_storage
+  mutation_unchecked_pages waybill_cli waybill_coordinator waybill_gateway waybill_storage
   waybill_simulated_world ZLIB::ZLIB)
 target_link_options(waybill_fuzzer PRIVATE -fsanitize=fuzzer)
 
@@ -30,6 +30,7 @@ waybill_add_fuzz_test(csv_batch 60000)
 waybill_add_fuzz_test(compressed_batch 10000)
 waybill_add_fuzz_test(gzip_member 5000)
 waybill_add_fuzz_test(record_reader 30000)
+waybill_add_fuzz_test(mapping 30000)
 waybill_add_fuzz_test(timestamp 100000)
 waybill_add_fuzz_test(block 200000)
 waybill_add_fuzz_test(part 15000)

@@ -105,7 +105,7 @@ std::vector<std::string> MakeJsonBatchSeeds() {
 
 bool FuzzTimestamp(std::string_view input) {
   const auto absolute_time_us = ParseTimestamp(input);
-  const auto time_us = ParseTimestamp(input, GetSampleTimeZone());
+  const auto time_us = ParseInputTime(input, GetSampleTimeZone());
   WAYBILL_CHECK(!absolute_time_us.ok() || absolute_time_us == time_us);
   if (!time_us.ok()) return false;
   const std::string text = FormatTimestamp(*time_us);
@@ -117,8 +117,9 @@ bool FuzzTimestamp(std::string_view input) {
 }
 
 std::vector<std::string> MakeTimestampSeeds() {
-  return {FormatTimestamp(0), "2024-02-29T23:59:59.123456789-08:30", "2026-03-29T01:30:00",
-          "2026-10-25T03:30:00", "1772716680000"};
+  return {FormatTimestamp(0),    "2024-02-29T23:59:59.123456789-08:30",
+          "2026-03-29T01:30:00", "2026-10-25T03:30:00",
+          "1772716680000",       "2026-03-05 13:18 UTC"};
 }
 
 }  // namespace

@@ -23,6 +23,7 @@ struct FuzzTarget {
 
 std::vector<FuzzTarget> ListEventTargets();
 std::vector<FuzzTarget> ListInputTargets();
+std::vector<FuzzTarget> ListMappingTargets();
 std::vector<FuzzTarget> ListPartTargets();
 std::vector<FuzzTarget> ListStorageTargets();
 std::vector<FuzzTarget> ListLogTargets();

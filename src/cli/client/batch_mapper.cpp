@@ -84,18 +84,21 @@ void BatchMapper::MapCsvRows() {
                       dialect_.escapes);
   dialect_.ConfigureReader(reader);
   std::string_view text = payloads_->body;
+  Status status;
   for (size_t index = 0; index < payloads_->record_offsets.size(); ++index) {
     origin_ = payloads_->positions.GetOrigin(index);
     origin_.payload_index = index;
     Record record;
     StatusOr<bool> has_record = false;
-    while ((has_record = reader.ReadRecord(record)).ok() && !*has_record && !reader.IsAtEnd()) {
+    while (status.ok() && (has_record = reader.ReadRecord(record)).ok() && !*has_record &&
+           !reader.IsAtEnd()) {
       reader.DecodeInput(text, /*is_last=*/true);
     }
-    WAYBILL_CHECK(has_record.value_or(false));  // Such a reader has delimited these rows.
-    const StatusOr<PayloadNode> row = ConvertRow(reader, record);
-    if (const Status status = row.ok() ? MapPayload(*row) : row.status(); !status.ok()) {
-      AddEvent(status);
+    status.Update(has_record.status());
+    if (!has_record.value_or(false)) status.Update(absl::InternalError("the batch lacks this row"));
+    const StatusOr<PayloadNode> row = status.ok() ? ConvertRow(reader, record) : status;
+    if (const Status error = row.ok() ? MapPayload(*row) : row.status(); !error.ok()) {
+      AddEvent(error);
     }
   }
 }

@@ -7,6 +7,8 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
+#include <future>
 
 #include "event/byte_search.h"
 #include "event/event_limits.h"
@@ -76,10 +78,14 @@ StatusOr<Config> BuildConfig(const KafkaOptions& options) {
                                                {"group.id", options.group},
                                                {"enable.auto.offset.store", "false"},
                                                {"enable.auto.commit", "true"}};
-  std::vector<Setting> settings = {{"client.id", "waybill"},
-                                   {"auto.offset.reset", "earliest"},
-                                   {"auto.commit.interval.ms", "1000"},
-                                   {"check.crcs", "true"}};
+  std::vector<Setting> settings = {
+      {"client.id", "waybill"},
+      {"auto.offset.reset", "earliest"},
+      {"auto.commit.interval.ms", "1000"},
+      {"check.crcs", "true"},
+      // Once its queue is full, the library fetches nothing for a second.
+      {"queued.min.messages", "1000000"},
+      {"queued.max.messages.kbytes", "262144"}};
   ASSIGN_OR_RETURN(const std::vector<Setting> user_settings, ReadUserSettings(options));
   for (const Setting& setting : user_settings) {
     const auto fixed = std::ranges::find(fixed_settings, setting.first, &Setting::first);
@@ -143,12 +149,23 @@ class KafkaStream final : public BatchStream {
       : consumer_(std::move(consumer)),
         topic_(std::move(topic)),
         max_event_count_(max_event_count) {}
-  ~KafkaStream() override { rd_kafka_consumer_close(consumer_.get()); }
+  ~KafkaStream() override {
+    if (next_poll_.valid()) next_poll_.wait();
+    rd_kafka_consumer_close(consumer_.get());
+  }
 
   StatusOr<InputBatch> ReadBatch() override {
     if (batches_.empty()) {
       RETURN_IF_ERROR(error_);
-      error_ = PollBatches();
+      PollResult result = next_poll_.valid() ? next_poll_.get() : PollBatches();
+      batches_ = std::move(result.batches);
+      error_ = std::move(result.status);
+      if (!result.offsets.empty()) {
+        offsets_.AddPosition(batch_index_ + batches_.size() - 1, std::move(result.offsets));
+      }
+      // Polling costs as much as the caller's work on a batch, so they overlap.
+      if (error_.ok())
+        next_poll_ = std::async(std::launch::async, [this] { return PollBatches(); });
     }
     InputBatch batch = std::move(batches_.front());
     batches_.pop_front();
@@ -176,15 +193,19 @@ class KafkaStream final : public BatchStream {
   uint64_t GetReadByteCount() const override { return read_size_; }
 
  private:
-  // Appends one batch or more to batches_: each invalid record alone, and then the valid ones.
-  Status PollBatches() {
+  struct PollResult {
+    std::deque<InputBatch> batches;  // Each invalid record alone, and then the valid ones.
     Offsets offsets;
     Status status;
+  };
+
+  PollResult PollBatches() {
+    PollResult result;
     const auto deadline = steady_clock::now() + kMaxBatchDelay;
-    batches_.emplace_back();
     InputBatch batch;
     batch.body.reserve(last_body_size_ + last_body_size_ / 8);
-    for (size_t count = 0; status.ok() && count < max_event_count_ && !IsBatchFull(batch);) {
+    for (size_t count = 0; count < max_event_count_ && !IsBatchFull(batch) &&
+                           result.batches.size() < kMaxInvalidRecordCount;) {
       Message message(rd_kafka_consumer_poll(consumer_.get(), 0));
       if (!message && steady_clock::now() < deadline) {
         message.reset(rd_kafka_consumer_poll(
@@ -192,24 +213,21 @@ class KafkaStream final : public BatchStream {
       }
       if (!message) break;
       if (message->err != RD_KAFKA_RESP_ERR_NO_ERROR) {
-        status = CheckError(*message);
+        result.status = CheckError(*message);
         break;
       }
       ++count;
-      AppendRecord(*message, batch);
-      offsets[message->partition] = message->offset + 1;
+      AppendRecord(*message, batch, result.batches);
+      result.offsets[message->partition] = message->offset + 1;
     }
     last_body_size_ = batch.body.size();
-    batches_.back() = std::move(batch);
-    if (!offsets.empty()) {
-      offsets_.AddPosition(batch_index_ + batches_.size() - 1, std::move(offsets));
-    }
-    return status;
+    result.batches.push_back(std::move(batch));
+    return result;
   }
 
   bool IsBatchFull(const InputBatch& batch) const {
     return batch.positions.GetRecordCount() >= max_event_count_ ||
-           batch.body.size() >= kTargetBatchBytes || batches_.size() > kMaxInvalidRecordCount;
+           batch.body.size() >= kTargetBatchBytes;
   }
 
   Status CheckError(const rd_kafka_message_t& message) const {
@@ -219,7 +237,8 @@ class KafkaStream final : public BatchStream {
     return OkStatus();
   }
 
-  void AppendRecord(const rd_kafka_message_t& message, InputBatch& batch) {
+  void AppendRecord(const rd_kafka_message_t& message, InputBatch& batch,
+                    std::deque<InputBatch>& invalid_records) {
     read_size_ += message.len;
     EventOrigin origin{.line = uint64_t(message.offset), .partition = message.partition};
     const std::string_view value(static_cast<const char*>(message.payload), message.len);
@@ -231,9 +250,8 @@ class KafkaStream final : public BatchStream {
     if (text.empty()) return;  // A tombstone.
     const StatusOr<std::vector<std::string>> lines = SplitValues(text);
     if (!lines.ok()) {
-      InputBatch invalid_record{.event_error = lines.status()};
-      invalid_record.AppendLine(value, origin);
-      batches_.insert(batches_.end() - 1, std::move(invalid_record));
+      invalid_records.emplace_back(InputBatch{.event_error = lines.status()})
+          .AppendLine(value, origin);
       return;
     }
     for (size_t index = 0; index < lines->size(); ++index) {
@@ -251,7 +269,8 @@ class KafkaStream final : public BatchStream {
   Status error_;                    // Follows batches_.
   ResumeQueue<Offsets> offsets_;
   size_t last_body_size_ = 0;
-  uint64_t read_size_ = 0;
+  std::atomic<uint64_t> read_size_ = 0;
+  std::future<PollResult> next_poll_;
 };
 
 }  // namespace

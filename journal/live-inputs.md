@@ -1,0 +1,55 @@
+# Followed files, Kafka and mappings in `ingest`
+
+## Problem
+
+Each integration needed glue. `kcat | waybill ingest -` lost 2,785 of 30,000 events across an outage, because kcat commits
+what the pipe has accepted. `tail -F` resends its file at each restart, and joins a partial line with the next file's first.
+
+## One interface
+
+`BatchStream` gives batches, and is told which are stored or durably saved. A pipe then shortens its spool, a followed
+file writes its checkpoint, and Kafka stores offsets. Retries, the order of ties and rejects are shared.
+
+I first planned Kafka as an `InputSource`, a stream of bytes. That loses the records' boundaries: one unbalanced quote
+would end the input, and block its partition. A followed file is an `InputSource` for each of its files.
+
+## Finding a position after a rotation
+
+| option | why not |
+|---|---|
+| Inode and offset | `copytruncate` keeps the inode, compression changes it, and ext4 reuses it at once. |
+| A truncation shows as a smaller size | A busy file has grown past the offset by the next poll. |
+| Rotated files newer than a recorded time | Two rotations share a tick, and a compressor's copy of the last file would be read again. |
+| **Hashes of the first 64 KiB and the last 1 KiB before the offset** | Chosen. A position states that a prefix is stored, so it holds for any file with that prefix. |
+
+One scan then covers renames, copies, compression and a stop of any length. When in doubt it reads a file from its start,
+which stores nothing twice. A file that is compressed before its end was read is therefore sent again in full.
+
+My wrong guesses, which the tests found:
+
+- Skipping a compressed file until it had been unchanged for a second let the live file overtake it, which reordered ties.
+- A reader waits for four bytes to recognize compression, so a last fragment `S1` after a resume was never seen, and the
+  position passed it. A resumed source now starts with four spaces.
+
+## Kafka
+
+librdkafka commits stored offsets itself, also before a rebalance, and refuses to store one for a revoked partition. So there
+is no rebalance callback. An unknown consumer error stops the command, since the library may skip records after one.
+
+One million events (138 MiB) from the mock cluster into a mock server, first to last request, three runs each, alternately,
+at a load average near 50 on 32 cores:
+
+| version | wall time | the same file |
+|---|---|---|
+| The library's queue of 100,000 records | 3.1 to 5.0 s | 0.51 to 0.64 s |
+| A larger queue | 0.76 to 1.1 s | the same runs |
+| And the next poll overlaps the tie keys of the last batch | 0.51 to 0.66 s | 0.50 to 0.65 s |
+
+The first row used 1 s of CPU time: version 2.0.2 fetches nothing for a second once its queue is full. The queue now holds up
+to a million records or 256 MiB. `--follow` took 0.59 to 0.74 s, and a mapping of all six fields 1.6 to 1.9 s.
+
+## Mappings
+
+They run in the command, so the nodes have no new state, and `--dry-run` needs no cluster. A mapped batch keeps its payloads,
+because a saved file must work with the same flags. `strptime` has no fractions and accepts short fields, and a misread time is
+permanent, so `TimeFormat` is strict. It leaves zones to the node, which checks its tzdata against the cluster's.
