@@ -1,0 +1,81 @@
+"""The types of the API, and their JSON."""
+
+import dataclasses
+import datetime
+import decimal
+import json
+from collections.abc import Mapping
+from typing import Any, Literal
+
+Event = dict[str, Any]
+Time = str | datetime.date  # A datetime is a date too.
+Consistency = Literal["bounded", "strong", "stale"]
+
+
+@dataclasses.dataclass(frozen=True)
+class Rejection:
+    index: int  # Among the events of the call, from 0.
+    field: str | None
+    message: str
+
+
+@dataclasses.dataclass
+class WriteResult:
+    inserted: int = 0
+    duplicates: int = 0
+    # How many of duplicates an unconfirmed attempt of the same call may have inserted.
+    uncertain_duplicates: int = 0
+    rejected: list[Rejection] = dataclasses.field(default_factory=list)
+    token: str | None = None
+
+
+class WaybillError(Exception):
+    """A refusal, or the last failure before the timeout. Repeating a write is always safe."""
+
+    def __init__(
+        self,
+        message: str,
+        *,
+        status: int | None = None,
+        is_retryable: bool = False,
+        body: Mapping[str, Any] | None = None,
+    ) -> None:
+        super().__init__(message)
+        self.status = status  # None if no response arrived.
+        self.is_retryable = is_retryable
+        self.body = body or {}
+        self.code: str | None = self.body.get("error", {}).get("code")
+
+
+def format_time(time: Time | None) -> str | None:
+    return time.isoformat() if isinstance(time, datetime.date) else time
+
+
+def _convert_value(value: object) -> object:
+    if isinstance(value, datetime.date):
+        return value.isoformat()
+    if isinstance(value, Mapping):
+        return dict(value)
+    raise TypeError(f"a value of type {type(value).__name__} has no JSON form")
+
+
+_ENCODER = json.JSONEncoder(
+    ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_convert_value
+)
+
+
+def encode_json(value: object) -> str:
+    """Unlike json.dumps, write a time in RFC 3339 and a Decimal with all of its digits."""
+    try:
+        return _ENCODER.encode(value)
+    except TypeError:
+        if isinstance(value, decimal.Decimal) and value.is_finite():
+            return str(value)
+        if isinstance(value, Mapping):
+            members = (
+                f"{encode_json(str(key))}:{encode_json(item)}" for key, item in value.items()
+            )
+            return "{" + ",".join(members) + "}"
+        if isinstance(value, list | tuple):
+            return "[" + ",".join(map(encode_json, value)) + "]"
+        raise

@@ -1,0 +1,258 @@
+"""The Python client, against a cluster and against scripted failures."""
+
+import concurrent.futures
+import datetime
+import decimal
+import json
+import random
+import socket
+import threading
+import urllib.parse
+
+import pytest
+
+from harness.commands import run_tool
+from harness.events import (
+    START_TIME,
+    decode_ndjson,
+    make_batch,
+    make_event,
+    make_shipment_id,
+    make_timeline,
+)
+from harness.mock_server import format_response, serve_responses
+from harness.python_client import install_client, needs_data_python, waybill
+from harness.recorded_load import record_load
+from harness.waiting import TIMEOUT_SECONDS, wait_until
+
+
+@pytest.fixture
+def client(api):
+    with waybill.Client([api.url]) as client:
+        yield client
+
+
+def format_json(status_code=200, **members):
+    return format_response(json.dumps(members), status_code)
+
+
+def parse_parameters(target):
+    return dict(urllib.parse.parse_qsl(urllib.parse.urlsplit(target).query))
+
+
+def test_reads_follow_cursors_and_see_the_writes(client):
+    events = make_timeline(10_500)
+    shipment_id = events[0]["shipment_id"]
+    result = client.write_events(iter(events + events[:3]))
+    assert (result.inserted, result.duplicates, result.token) == (len(events), 3, client.token)
+    assert client.get_timeline(shipment_id, consistency="stale") == events
+    assert client.get_timeline(shipment_id, order="desc", limit=10_001) == events[::-1][:10_001]
+    second_time = START_TIME + datetime.timedelta(seconds=1)
+    assert client.get_timeline(shipment_id, from_=START_TIME.date(), to=second_time) == events[:1]
+    where = {"shipment_id": shipment_id}
+    assert list(client.query(where)) == events
+    assert list(client.query(where, source="latest")) == events[-1:]
+    assert list(client.query(where, group_by=["status"])) == [
+        {"status": "in_transit", "count": len(events)}
+    ]
+    unknown_ids = [f"unknown/{index}" for index in range(1200)]
+    latest = client.get_latest([*unknown_ids, shipment_id])
+    assert latest == dict.fromkeys(unknown_ids) | {shipment_id: events[-1]}
+    with pytest.warns(UserWarning, match="stauts"):
+        assert list(client.query({"stauts": "lost"})) == []
+
+
+def test_equal_times_keep_their_order_across_batches(client):
+    shipment_id = "ä /?%" + make_shipment_id()
+    events = [make_event(shipment_id, sequence=index) for index in range(20)]
+    client.write_events(events, batch_size=3)
+    assert client.get_timeline(shipment_id) == events
+
+
+def test_times_and_decimals_are_written_exactly(api, client):
+    event = {"shipment_id": make_shipment_id(), "event_time": START_TIME}
+    client.write_events([event | {"prices": [decimal.Decimal("0.10000000000000000001")]}])
+    response = api.get_response(f"/v1/shipments/{event['shipment_id']}/events", token=client.token)
+    assert b'"2026-03-05T00:00:00.000000Z","prices":[0.10000000000000000001]' in response.body
+
+
+def test_invalid_event_is_named_by_its_index(client):
+    events = make_batch(5)
+    events[3]["weight_kg"] = "heavy"
+    with pytest.raises(waybill.WaybillError, match=r'^event 3: field "weight_kg"') as error:
+        client.write_events(events, batch_size=2)
+    assert (error.value.code, error.value.is_retryable) == ("invalid_argument", False)
+    result = client.write_events(events, batch_size=2, on_invalid="report")
+    assert (result.inserted, result.duplicates) == (2, 2)
+    assert [(entry.index, entry.field) for entry in result.rejected] == [(3, "weight_kg")]
+
+
+def test_misuse_is_refused(client):
+    for call in (
+        lambda: waybill.Client([]),
+        lambda: waybill.Client("localhost:20000"),
+        lambda: waybill.Client("http://waybill.example", "key"),
+        lambda: client.write_events(make_event("S")),
+        lambda: client.write_events([make_event("S", weight_kg=float("nan"))]),
+        lambda: client.get_latest("S1"),
+    ):
+        with pytest.raises((TypeError, ValueError)):
+            call()
+
+
+def test_only_unsaved_events_are_sent_again():
+    events, bodies = make_batch(4), []
+    error = {"message": "no quorum", "retryable": True}
+    rejected = [{"index": 0, "line": 1, "field": None, "message": "line 1: bad"}]
+    counts = {"inserted": 1, "duplicates": 0, "token": "b", "rejected": rejected}
+    responses = [
+        format_response("<html>", 502),
+        format_json(503, error=error, **counts, unsaved=[1, 3]),
+        format_response("<html>", 413),
+        format_json(inserted=1, duplicates=0, token="a"),
+        format_json(inserted=0, duplicates=1, token="a"),
+    ]
+
+    def handle_request(_target, body):
+        bodies.append(decode_ndjson(body.decode()))
+        return responses.pop(0)
+
+    with serve_responses(handle_request) as url:
+        result = waybill.Client(url, discover_nodes=False).write_events(events, on_invalid="report")
+    assert bodies == [events, events, events[1::2], events[1:2], events[3:]]
+    assert result == waybill.WriteResult(2, 1, 1, [waybill.Rejection(0, None, "event 0: bad")], "b")
+
+
+def test_retries_end_at_the_timeout_or_a_final_error():
+    for is_retryable in (True, False):
+        targets = []
+
+        def handle_request(target, _body, targets=targets, is_retryable=is_retryable):
+            targets.append(target)
+            return format_json(503, error={"message": "cause", "retryable": is_retryable})
+
+        with serve_responses(handle_request) as url, pytest.raises(waybill.WaybillError) as error:
+            timeout = 1 if is_retryable else TIMEOUT_SECONDS
+            waybill.Client(url, timeout=timeout, discover_nodes=False).get_timeline("S")
+        assert (str(error.value), error.value.is_retryable) == ("cause", is_retryable)
+        assert is_retryable or len(targets) == 1
+
+
+def test_lookup_goes_to_the_owner_of_its_hash_or_else_to_the_endpoint():
+    def handle_request(name, target):
+        if target == "/v1/routing":
+            return format_json(hash="xxh3_64", ranges=[hash_range])
+        return format_json(events=[{"node": name}])
+
+    with (
+        socket.socket() as closed_port,
+        serve_responses(lambda target, _body: handle_request("endpoint", target)) as url,
+        serve_responses(lambda target, _body: handle_request("owner", target)) as owner_url,
+    ):
+        closed_port.bind(("127.0.0.1", 0))
+        urls = [owner_url, "http://{}:{}".format(*closed_port.getsockname())]
+        hash_range = {"first": "0" * 16, "last": "f" * 16, "lookup_urls": urls}
+        client = waybill.Client(url)
+        # XXH3-64 gives 0x78af5f94892f3950 for "abc", and 0xe6c632b61e964e1f for "a".
+        assert [client.get_timeline("abc") for _ in range(10)] == [[{"node": "owner"}]] * 10
+        assert client.get_timeline("a") == [{"node": "endpoint"}]
+
+
+def test_broken_export_resumes_within_equal_times(api, client):
+    shipment_id = make_shipment_id()
+    events = [make_event(shipment_id, 1e6 + index // 3, sequence=index) for index in range(7)]
+    client.write_events(events)
+    cursors = []
+
+    def handle_request(target, _body):
+        parameters = parse_parameters(target)
+        cursors.append(parameters.get("cursor"))
+        response = api.send_request("GET", "/v1/export", **parameters)
+        lines = response.body.splitlines(keepends=True)
+        body = b"\t".join(lines[:4]) + lines[4][:20] if len(lines) > 4 else response.body + b"\t\r"
+        cursor_format = response.headers["Waybill-Cursor-Format"]
+        return f"HTTP/1.1 200 -\r\nWaybill-Cursor-Format: {cursor_format}\r\n\r\n".encode() + body
+
+    with serve_responses(handle_request) as url:
+        session = waybill.session.Session(url, None, None, TIMEOUT_SECONDS, should_discover=False)
+        parameters = {"from": events[0]["event_time"], "token": client.token}
+        request = waybill.connections.Request("GET", "/v1/export", parameters)
+        assert list(waybill.export.stream_events(session, request)) == events
+    assert len(cursors) == 2
+
+
+@needs_data_python
+def test_installed_client_exports_parquet_from_a_secured_cluster(new_cluster, tmp_path):
+    new_cluster.bring_up("--shards=1", "--secure")
+    api = new_cluster.get_api()
+    events = [make_event("S1", weight_kg=2), make_event("S1", status="b", dock={"size": 0.1})]
+    ingest_key = new_cluster.create_key("ingest")["key"]
+    with waybill.Client(api.url, ingest_key, ca_file=new_cluster.ca_path) as client:
+        client.write_events(events)
+    with pytest.raises(waybill.WaybillError, match="CERTIFICATE_VERIFY_FAILED"):
+        waybill.Client(api.url, ingest_key).write_events(events)
+    script = """
+import json, sys, pyarrow.parquet, waybill
+client = waybill.Client(*sys.argv[1:3], ca_file=sys.argv[3])
+assert client.export_parquet("empty", to="2000-01-01") == 0
+assert sum(client.export_parquet("part", partition=(n, 2), consistency="strong") for n in (0, 1)) == 2
+assert client.export_parquet("events", consistency="strong") == 2
+for row in pyarrow.parquet.read_table("events").to_pylist():
+    print(json.dumps({name: value for name, value in row.items() if value is not None}, default=str))
+"""  # noqa: E501
+    arguments = "-c", script, api.url, api.api_key, new_cluster.ca_path
+    output = run_tool(install_client(tmp_path) / "python", *arguments, cwd=tmp_path)
+    common = {"shipment_id": "S1", "event_time": "2026-03-05 00:00:00+00:00"}
+    assert decode_ndjson(output) == [
+        common | {"sequence": 0, "status": "in_transit", "weight_kg": 2},
+        common | {"sequence": 1, "status": "b", "extra_fields": '{"dock":{"size":0.1}}'},
+    ]
+
+
+def test_no_call_fails_while_nodes_die_and_pause(cluster):
+    client = waybill.Client([cluster.get_api(name).url for name in ("node-0", "node-1")])
+    stop_event, round_counts = threading.Event(), [0] * 4
+
+    def run_rounds(index):
+        rng = random.Random(index)
+        while not stop_event.wait(0.02):
+            timelines = [make_timeline(rng.randint(1, 5)) for _ in range(4)]
+            events = [event for timeline in timelines for event in timeline]
+            result = client.write_events(events)
+            assert result.inserted + result.uncertain_duplicates == len(events)
+            ids = [timeline[0]["shipment_id"] for timeline in timelines]
+            assert client.get_timeline(ids[0]) == timelines[0]
+            assert list(client.get_latest(ids).values()) == [each[-1] for each in timelines]
+            round_counts[index] += 1
+
+    def wait_for_rounds():
+        goals = [count + 3 for count in round_counts]
+        wait_until(
+            lambda: (
+                any(future.done() for future in futures)
+                or all(count >= goal for count, goal in zip(round_counts, goals, strict=True))
+            ),
+            "three rounds of each thread",
+        )
+
+    with (
+        record_load(cluster, has_other_events=True),
+        concurrent.futures.ThreadPoolExecutor(len(round_counts)) as executor,
+    ):
+        futures = [executor.submit(run_rounds, index) for index in range(len(round_counts))]
+        try:
+            wait_for_rounds()
+            cluster.kill_processes("node-0", "node-3")
+            wait_for_rounds()
+            cluster.start_processes("node-0", "node-3")
+            cluster.wait_until_healthy()
+            with cluster.pause_processes("node-1"):
+                wait_for_rounds()
+            names = cluster.list_replica_nodes(0)[:2]
+            cluster.kill_processes(*names)
+            cluster.start_processes(*names)
+            wait_for_rounds()
+        finally:
+            stop_event.set()
+        for future in futures:
+            future.result()
