@@ -19,7 +19,7 @@ struct CoordinatorOptions {
   std::string advertised_address;
   std::string data_directory;  // Of LastInsertStore.
   ProbeOptions probe;
-  // The least time between the starts of two appends. Each append costs etcd the same CPU time,
+  // The least mean time between the starts of appends. Each append costs etcd the same CPU time,
   // however many commands it carries.
   Duration min_append_interval = 4ms;
   // Below the 16 records that the etcd launcher allows for when it proves a log complete.

@@ -135,8 +135,9 @@ Task<StatusOr<proto::CommitResponse>> RequestHandler::HandleCommit(proto::Commit
     decision = builder.AddCommit(request);
     return decision.has_value();
   };
-  CO_ASSIGN_OR_RETURN(auto forwarded, co_await dispatcher_.DispatchRequest(
-                                          kCommitMethod, request, Urgency::kImmediate, command));
+  CO_ASSIGN_OR_RETURN(auto forwarded,
+                      co_await dispatcher_.DispatchRequest(
+                          kCommitMethod, request, cohorts_.AddCall(request.cohort()), command));
   if (forwarded) co_return *std::move(forwarded);
 
   CO_ASSIGN_OR_RETURN(const proto::CommitOutcome outcome, *decision);
@@ -153,6 +154,8 @@ Task<StatusOr<proto::CommitResponse>> RequestHandler::HandleCommit(proto::Commit
 Task<StatusOr<proto::CommitGroupResponse>> RequestHandler::HandleCommitGroup(
     proto::CommitGroupRequest request) {
   CO_RETURN_IF_ERROR(CheckInitialized());
+  const Urgency urgency = request.commits().empty() ? Urgency::kImmediate
+                                                    : cohorts_.AddCall(request.commits(0).cohort());
   std::vector<proto::CommitOutcome> outcomes;
   const auto command = [&](RecordBuilder& builder) {
     outcomes.clear();
@@ -163,9 +166,8 @@ Task<StatusOr<proto::CommitGroupResponse>> RequestHandler::HandleCommitGroup(
     }
     return true;
   };
-  CO_ASSIGN_OR_RETURN(auto forwarded,
-                      co_await dispatcher_.DispatchRequest(kCommitGroupMethod, request,
-                                                           Urgency::kImmediate, command));
+  CO_ASSIGN_OR_RETURN(auto forwarded, co_await dispatcher_.DispatchRequest(
+                                          kCommitGroupMethod, request, urgency, command));
   if (forwarded) co_return *std::move(forwarded);
 
   proto::CommitGroupResponse response;

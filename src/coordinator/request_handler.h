@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/commit_cohorts.h"
 #include "coordinator/failover/dispatcher.h"
 #include "coordinator/name_guard.h"
 #include "coordinator/node_tracker.h"
@@ -57,6 +58,7 @@ class RequestHandler {
   const OperationDriver& operation_driver_;
   const StatusSource add_host_status_;
   UpdatePacer update_pacer_;
+  CommitCohorts cohorts_;
   NameGuard name_guard_;
 };
 

@@ -9,6 +9,8 @@ namespace waybill {
 
 inline constexpr Feature kRelayFeature{"relays", 4};
 
+inline constexpr Duration kMinRelayTick = 5ms;
+
 inline constexpr Method<proto::RelayWriteRequest, proto::RelayWriteResponse> kRelayWriteMethod{760};
 inline constexpr Method<proto::RelayCommitRequest, proto::CommitResponse> kRelayCommitMethod{761};
 inline constexpr Method<proto::CommitGroupRequest, proto::CommitGroupResponse> kCommitGroupMethod{

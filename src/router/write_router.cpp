@@ -94,10 +94,12 @@ struct WriteRouter::BatchWrite {
   uint64_t id = 0;  // The request digest, or else a random number.
   bool has_request_digest = false;
   bool is_live = false;
+  bool is_relayed = false;  // In part, at least.
   bool may_have_saved_rows = false;
   bool has_busy_shard = false;
   TimePoint confirmation_time = TimePoint::min();
   TimePoint start_time;  // Precedes the first attempt.
+  proto::CommitCohort cohort;
   std::unique_ptr<PartitionedBatch> rows;
   std::vector<ShardWrite> shards;
   WriteResult result;
@@ -144,6 +146,11 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t>
   }
 
   if (can_relay) StartRelayedWrites(batch);
+  if (!batch.is_relayed && batch.is_live) {
+    batch.cohort.set_id(batch.id);
+    batch.cohort.set_call_count(std::ranges::count_if(
+        batch.shards, [](const ShardWrite& shard) { return !shard.unsent_pieces.empty(); }));
+  }
   size_t bytes_since_yield = 0;
   for (ShardWrite& shard : batch.shards) {
     if (!shard.unsent_pieces.empty()) shard.progress.last_progress_time = clock.GetTime();
@@ -207,6 +214,7 @@ void WriteRouter::StartRelayedWrites(BatchWrite& batch) {
     if (shard_indexes.size() < (group.first == group.last ? 1 : 2)) continue;
     if (const auto relay =
             relays_.ChooseRelay(topology, topology.GetMessage().shards(int(group.first)))) {
+      batch.is_relayed = true;
       batch.senders.Spawn(WriteThroughRelay(batch, *relay, std::move(shard_indexes)));
     }
   }
@@ -323,6 +331,7 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendPiece(BatchWrite& batch, S
     batch.rows->FillRequest(write.piece, write.hash_range, request_);
     request_.set_write_id(write.write_id);
     request_.set_is_live(batch.is_live);
+    *request_.mutable_cohort() = batch.cohort;
     return request_;
   };
   while (true) {

@@ -49,8 +49,9 @@ Task<Status> Appender::SubmitCommand(Urgency urgency, Command command) {
   should_end_chain_ |= urgency == Urgency::kPriority;
 
   const TimePoint now = runtime_.clock.GetTime();
-  const TimePoint append_time =
-      urgency == Urgency::kDelayable && IsActive() ? now + kMaxSharingDelay : now;
+  TimePoint append_time = now;
+  if (urgency == Urgency::kDelayable && IsActive()) append_time += kMaxSharingDelay;
+  if (urgency == Urgency::kIncomplete && IsActive()) append_time += min_append_interval_;
   if (append_time < append_time_) {
     append_time_ = append_time;
     wake_up_.NotifyAll();
@@ -185,7 +186,8 @@ void Appender::StartAppend() {
   PendingAppend& pending = pending_appends_.emplace_back();
   pending.start_time = runtime_.clock.GetTime();
   pending.is_chained = !predecessors.empty();
-  earliest_append_time_ = pending.start_time + min_append_interval_;
+  earliest_append_time_ =
+      std::max(earliest_append_time_ + min_append_interval_, pending.start_time);
   RecordBuilder& builder =
       pending.builder.emplace(state, std::move(predecessors), previous_checksum);
   FillRecord(pending);

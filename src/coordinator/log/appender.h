@@ -18,6 +18,8 @@ namespace waybill {
 
 enum class Urgency : uint8_t {
   kDelayable,  // May wait briefly for a write to share.
+  // Further commands of its cohort are about to arrive, so it waits for one append interval.
+  kIncomplete,
   kImmediate,
   // Also precedes the waiting commands, so that no commit counts an incarnation that ends in the
   // same record, and a shard's commits cannot keep deferring a change of that shard. Its record
@@ -126,7 +128,7 @@ class Appender {
   WaiterList queue_;
   bool should_end_chain_ = false;
   TimePoint append_time_ = TimePoint::max();
-  TimePoint earliest_append_time_ = TimePoint::min();
+  TimePoint earliest_append_time_ = TimePoint::min();  // A token bucket for two appends.
   TimePoint last_access_time_;
   bool has_unread_records_ = true;
   // The start of the oldest attempt to append since the log last answered one.

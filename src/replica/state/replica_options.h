@@ -14,6 +14,8 @@ struct WriteOptions {
   // disk, their syncs then share its flushes, which saves cores and a fifth of the p99. It is off
   // because elsewhere it only adds its length to the latency (journal/group-commit.md).
   Duration commit_tick{};
+  // Below this rate the gateways bypass the relays, whose hops would save them few messages.
+  double min_relayed_writes_per_tick = 1.5;
   size_t max_parts_in_flight = 8;
   // A commit is logged, with its stages, if its oldest request took this long.
   Duration slow_commit_threshold = 100ms;

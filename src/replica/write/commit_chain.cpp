@@ -108,6 +108,7 @@ Task<Status> CommitChain::TryCommit(LinkHandle link) {
   ToProto(link->expected_head, request.mutable_expected_head());
   request.set_commit_version(link->identity.commit_version);
   request.set_head_order_version(link->order_version);
+  if (link->trace.attempt_count == 1) *request.mutable_cohort() = link->cohort;
   poll.FillHolders(request);
   link->is_sent = true;
   changed_.NotifyAll();

@@ -26,6 +26,7 @@ class CommitChain {
     std::shared_ptr<const Part> part;
     std::vector<WriteReceipts::Receipt> receipts;
     CommitRoute route;  // Only its first attempt takes a relay.
+    proto::CommitCohort cohort;
     CommitTrace trace;
     bool is_sent = false;  // Its commit request is on its way, or has succeeded.
     bool is_committed = false;

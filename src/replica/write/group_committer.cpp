@@ -40,8 +40,8 @@ void GroupCommitter::Start() { tasks_.Spawn(FormGroups()); }
 Task<StatusOr<GroupCommitter::InsertedCounts>> GroupCommitter::CommitBatch(
     std::shared_ptr<RowBatch> batch, LogIndex& checked_version, TimePoint arrival_time,
     TimePoint deadline, const proto::WriteRequest& request) {
-  const auto submission = std::make_shared<Submission>(std::move(batch), checked_version,
-                                                       arrival_time, context_.GetTime());
+  const auto submission = std::make_shared<Submission>(
+      std::move(batch), checked_version, arrival_time, context_.GetTime(), request.cohort());
   FollowRelay(request);
   queue_.push_back(submission);
   changed_.NotifyAll();
@@ -113,15 +113,18 @@ bool GroupCommitter::CanStartGroup() const {
          (chain_.IsEmpty() || (IsLastWriter() && !peers_.IsAboutToLeave()));
 }
 
-TimePoint GroupCommitter::GetNextStartTime() const {
+Duration GroupCommitter::GetGroupInterval() const {
   const WriteOptions& options = context_.options.write;
-  const Duration tick = options.commit_tick;
-  if (tick > Duration()) {
-    return context_.GetTime() + tick - context_.runtime.clock.GetWallTimeUs() * 1us % tick;
-  }
+  if (options.commit_tick > Duration()) return options.commit_tick;
   const int shard_count = context_.topology->GetMessage().shards_size();
-  return context_.GetTime() +
-         std::max(options.group_interval, shard_count * kMinClusterCommitInterval);
+  return std::max(options.group_interval, shard_count * kMinClusterCommitInterval);
+}
+
+TimePoint GroupCommitter::GetNextStartTime() const {
+  const Duration interval = GetGroupInterval();
+  const bool is_aligned = context_.options.write.commit_tick > Duration();
+  return context_.GetTime() + interval -
+         (is_aligned ? context_.runtime.clock.GetWallTimeUs() * 1us % interval : Duration());
 }
 
 void GroupCommitter::PauseCommits(TimePoint end_time) {
@@ -205,6 +208,10 @@ Task<> GroupCommitter::StartGroup(SubmissionQueue group) {
                                       .start_time = context_.GetTime()};
   std::vector<std::shared_ptr<RowBatch>> batches;
   for (const auto& submission : group) {
+    // The shards combine several direct writes differently, so their cohorts would stay incomplete.
+    if (submission->cohort.call_count() > 0 && (group.size() == 1 || HasRelay())) {
+      link->cohort = submission->cohort;
+    }
     in_flight_.push_back(submission);
     batches.push_back(submission->batch);
     trace.row_count += submission->batch->GetRows().size();

@@ -22,12 +22,16 @@ class GroupCommitter {
   using InsertedCounts = std::vector<uint64_t>;
 
   // IsWouldBlock means that the batch needs another DuplicateChecker::CheckBatch. After any other
-  // error its rows may still commit. request is the batch's, and only names its relay.
+  // error its rows may still commit. request is the batch's, and only names its relay and its
+  // cohort.
   Task<StatusOr<InsertedCounts>> CommitBatch(std::shared_ptr<RowBatch> batch,
                                              LogIndex& checked_version, TimePoint arrival_time,
                                              TimePoint deadline,
                                              const proto::WriteRequest& request);
   WriteReceipts& GetReceipts() { return chain_.GetReceipts(); }
+
+  // The time from one group to the next, without a relay.
+  Duration GetGroupInterval() const;
 
   // Starts no part before end_time, unless the replica is retired meanwhile.
   void PauseCommits(TimePoint end_time);
@@ -40,6 +44,7 @@ class GroupCommitter {
     LogIndex checked_version = 0;
     TimePoint arrival_time;
     TimePoint submission_time;
+    proto::CommitCohort cohort;
     Future<StatusOr<InsertedCounts>> result;
   };
   using SubmissionQueue = std::deque<std::shared_ptr<Submission>>;

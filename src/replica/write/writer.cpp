@@ -19,8 +19,7 @@ constexpr Duration kHandoverTimeout = 100ms;
 constexpr Duration kHandoverPollInterval = 5ms;
 constexpr Duration kConfirmTimeout = 500ms;
 constexpr Duration kClientIdleDelay = 1s;
-// A few ticks of a relay.
-constexpr Duration kIdleInterval = 25ms;
+constexpr Duration kRateInterval = 250ms;
 constexpr size_t kMaxInlineBytes = 256 * kKiB;
 // Less than this leaves the groups far from full, so a slow commit is then no sign of overload.
 constexpr size_t kMinBacklogBytes = 2 * kMiB;
@@ -140,8 +139,7 @@ Status Writer::CheckCapacity(size_t byte_count) const {
 Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& request) {
   const TimePoint arrival_time = context_.GetTime();
   const bool is_small = request.rows().size() <= kMaxInlineBytes;
-  const bool is_idle = std::exchange(request_time_, arrival_time) < arrival_time - kIdleInterval &&
-                       request.segments_size() <= 1;
+  const bool is_idle = RecordWrites(std::max(1, request.segments_size()));
   std::vector<RowBatch::Segment> segments;
   for (const proto::WriteSegment& segment : request.segments()) {
     segments.push_back({segment.write_id(), segment.byte_count()});
@@ -208,6 +206,19 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
   response.set_writer_node_id(context_.node_id);
   response.set_is_idle(is_idle);
   co_return response;
+}
+
+bool Writer::RecordWrites(size_t write_count) {
+  const TimePoint now = context_.GetTime();
+  if (now >= rate_interval_end_) {
+    previous_write_count_ = now < rate_interval_end_ + kRateInterval ? write_count_ : 0;
+    write_count_ = 0;
+    rate_interval_end_ = now + kRateInterval;
+  }
+  write_count_ += write_count;
+  const Duration tick = std::max(kMinRelayTick, committer_.GetGroupInterval());
+  return double(std::max(write_count_, previous_write_count_)) * tick <
+         context_.options.write.min_relayed_writes_per_tick * kRateInterval;
 }
 
 void Writer::FillCounts(const RowBatch::Segment& segment, uint64_t inserted_count,

@@ -30,6 +30,8 @@ class Writer {
   size_t GetQueuedBytes() const;
   Status CheckCapacity(size_t byte_count) const;
   Task<StatusOr<proto::WriteResponse>> WriteRows(proto::WriteRequest& request);
+  // Returns WriteResponse::is_idle.
+  bool RecordWrites(size_t write_count);
   Status CheckCutoff(const RowBatch& batch) const;
   // Resolves to what the confirming peers know of an earlier attempt at each segment.
   Task<StatusOr<std::vector<WriteReceipts::Lookup>>> ConfirmDuplicates(const RowBatch& batch,
@@ -44,7 +46,9 @@ class Writer {
   DuplicateChecker checker_;
   GroupCommitter committer_;
   TimePoint client_write_time_ = TimePoint::min();
-  TimePoint request_time_ = TimePoint::min();  // Of the last one.
+  TimePoint rate_interval_end_ = TimePoint::min();
+  size_t write_count_ = 0;  // In the interval that ends then.
+  size_t previous_write_count_ = 0;
   size_t admitted_bytes_ = 0;
   size_t large_request_bytes_ = 0;        // Part of admitted_bytes_.
   std::list<TimePoint> admission_times_;  // Of the requests in progress, oldest first.

@@ -9,7 +9,6 @@
 namespace waybill {
 namespace {
 
-constexpr Duration kMinTick = 5ms;
 // The appender applies about 30,000 commits a second.
 constexpr Duration kTickPerShard = 33us;
 // After so many ticks without rows, waiting for the next one would combine nothing.
@@ -33,9 +32,11 @@ Status CheckSegments(const proto::RelayWriteRequest& request) {
 }  // namespace
 
 WriteRelay::WriteRelay(Runtime& runtime, RpcClient& rpc, CoordinatorClient& coordinators,
-                       TopologyWatcher& topology, Duration tick, std::function<bool()> is_fit)
+                       TopologyWatcher& topology, RelayOptions options, Duration tick,
+                       std::function<bool()> is_fit)
     : clock_(runtime.clock),
       topology_(topology),
+      options_(options),
       configured_tick_(tick),
       is_fit_(std::move(is_fit)),
       sender_(runtime, rpc, topology),
@@ -107,7 +108,8 @@ void WriteRelay::AddSegments(const proto::RelayWriteRequest& request, TimePoint 
 Duration WriteRelay::GetTick() const {
   if (configured_tick_ > Duration()) return configured_tick_;
   const SharedTopology& topology = topology_.GetTopology();
-  return std::max(kMinTick, (topology ? topology->GetMessage().shards_size() : 0) * kTickPerShard);
+  return std::max(kMinRelayTick,
+                  (topology ? topology->GetMessage().shards_size() : 0) * kTickPerShard);
 }
 
 // The ticks follow the wall clock, so that the commits of all groups share an append.
@@ -119,6 +121,9 @@ Task<> WriteRelay::RunTicks() {
       co_await SleepFor(clock_, tick - clock_.GetWallTimeUs() * 1us % tick);
     }
     ++tick_count_;
+    // The timer may be early by the wall clock.
+    cohort_.set_id((clock_.GetWallTimeUs() * 1us + tick / 8) / tick);
+    cohort_.set_call_count(CountRelayGroups(*topology_.GetTopology(), options_));
     for (auto& [key, request] : std::exchange(requests_, {})) {
       tasks_.Spawn(SendRequest(key, std::move(request)));
     }
@@ -135,7 +140,10 @@ Task<> WriteRelay::SendRequest(RequestKey key, ShardRequest request) {
   request.message.set_relay_node_id(node_id_);
   request.message.set_relay_tick(tick);
   ++request_count_;
-  if (!is_late) commits_.ExpectCommit(shard_id, tick);
+  if (!is_late) {
+    *request.message.mutable_cohort() = cohort_;
+    commits_.ExpectCommit(shard_id, tick);
+  }
 
   ShardProgress progress{.deadline = request.deadline,
                          .last_progress_time = clock_.GetTime(),

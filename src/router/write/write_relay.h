@@ -7,6 +7,7 @@
 
 #include "metrics/metric_set.h"
 #include "router/write/commit_relay.h"
+#include "router/write/relay_groups.h"
 #include "router/write/shard_sender.h"
 #include "rpc/rpc_server.h"
 
@@ -19,7 +20,8 @@ class WriteRelay {
   // A tick of zero is chosen by the size of the cluster. is_fit says whether this node is ready,
   // and not slow.
   WriteRelay(Runtime& runtime, RpcClient& rpc, CoordinatorClient& coordinators,
-             TopologyWatcher& topology, Duration tick, std::function<bool()> is_fit);
+             TopologyWatcher& topology, RelayOptions options, Duration tick,
+             std::function<bool()> is_fit);
 
   void Start(RpcServer& server);
   void SetNodeId(NodeId node_id) { node_id_ = node_id; }
@@ -53,6 +55,7 @@ class WriteRelay {
 
   Clock& clock_;
   TopologyWatcher& topology_;
+  const RelayOptions options_;
   const Duration configured_tick_;
   const std::function<bool()> is_fit_;
   ShardSender sender_;
@@ -60,6 +63,7 @@ class WriteRelay {
   NodeId node_id_ = 0;
   std::map<RequestKey, ShardRequest> requests_;
   uint64_t tick_count_ = 0;
+  proto::CommitCohort cohort_;  // Of the last tick.
   TimePoint yield_end_time_ = TimePoint::min();
   uint64_t segment_count_ = 0;
   uint64_t request_count_ = 0;

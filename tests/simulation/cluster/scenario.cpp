@@ -61,6 +61,7 @@ NodeOptions DrawNodeOptions(Random& random) {
   write.max_group_bytes = random.DrawChoice({2 * kKiB, 4 * kMiB});
   write.max_inline_rows = random.DrawChoice<size_t>({4, 2000});
   if (write.group_interval != 1ms || write.max_inline_rows == 4) {
+    write.min_relayed_writes_per_tick = write.max_inline_rows == 4 ? 0.1 : 0;
     options.relay = {.min_shard_count = 1,
                      .group_shard_count = write.max_inline_rows == 4 ? 2U : 8U};
   }

@@ -147,6 +147,21 @@ TEST_F(SmallClusterTest, HasNoRelay) {
   EXPECT_EQ(request_counts_[kRelayWriteMethod.id], 0);
 }
 
+TEST_F(SmallClusterTest, CommitsOfABatchShareOneAppend) {
+  world_.RunTask(WriteRows(GetGateway(0), MakeRows(8)));
+  world_.RunFor(100ms);
+  // Heartbeats start an append only after 50 ms without one.
+  constexpr int kBatchCount = 50;
+  const LogIndex first_index = world_.RunTask(WriteRows(GetGateway(0), MakeRows(8))).token_index;
+  LogIndex last_index = 0;
+  for (int count = 0; count < kBatchCount; ++count) {
+    last_index = world_.RunTask(WriteRows(GetGateway(0), MakeRows(8))).token_index;
+  }
+  // A process that pauses can divide a cohort.
+  EXPECT_LE(last_index - first_index, kBatchCount * 5 / 4);
+  FinishLoad();
+}
+
 enum class Fault : uint8_t { kCrash, kPause, kCutOff, kCutOffFromCoordinators, kRackPause };
 constexpr auto kFaultNames = std::to_array<std::string_view>(
     {"Crash", "Pause", "CutOff", "CutOffFromCoordinators", "RackPause"});
