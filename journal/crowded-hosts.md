@@ -25,6 +25,12 @@ flatters the mean. These runs were on another machine than those above.
 The verification had one run, with a worst 10 s p99 of 199 ms against a steady 108, and a longest wait
 of 259 ms. That wait came 20 s into the verification, and its cause was not traced.
 
+## Settings instead of detection
+
+The product should not recognize a test layout, so the count of nodes is gone. `local up` passes `busy_query_shards` and a
+lower `verify_mib_per_second` instead. The rate now also applies without writes, and every verification starts each read
+at a random time within its share of the rate. These were not measured again.
+
 ## Not kept
 
 - **`SCHED_IDLE` for the query threads.** An event loop would preempt them at once. In two runs, the

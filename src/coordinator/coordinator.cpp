@@ -37,7 +37,8 @@ class Coordinator::Implementation {
         appender_(runtime, log, follower_, options_),
         dispatcher_(runtime, follower_, appender_, rpc_, options_.advertised_address),
         handover_(runtime, follower_, appender_, rpc_),
-        host_monitor_(runtime.clock, rpc_, options_.advertised_address,
+        host_monitor_(runtime.clock, rpc_, follower_.GetState(), *options_.probe_pacer,
+                      options_.advertised_address,
                       [this](proto::ControlHostReport& report) { role_mover_.FillReport(report); }),
         role_mover_(runtime.clock, follower_, appender_, dispatcher_, host_monitor_, rpc_,
                     options_),
@@ -102,7 +103,7 @@ class Coordinator::Implementation {
     role_mover_.AddMethods(server_);
     RETURN_IF_ERROR(server_.Listen(options_.listen_address));
     appender_.Start();
-    host_monitor_.Start();
+    host_monitor_.Start(appender_.GetAppendLatencies(), server_.GetLossCounts());
     role_mover_.Start();
     standby_monitor_.Start();
     operation_driver_.Start();

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "coordinator/log/coordination_log.h"
+#include "coordinator/log/probe_pacer.h"
 #include "metrics/metric_set.h"
 #include "rpc/rpc_client.h"
 #include "runtime/runtime.h"
@@ -37,6 +38,8 @@ struct CoordinatorOptions {
       check_log_servers;
   // Adds what this host measures about the log's servers.
   std::function<void(proto::ControlHostReport&)> add_log_latencies = [](auto&) {};
+  // Shared with whatever takes those measurements.
+  std::shared_ptr<ProbePacer> probe_pacer = std::make_shared<ProbePacer>();
   // Makes a server the leader. Only called with a member_id that add_log_latencies has reported.
   std::function<Task<Status>(uint64_t member_id)> move_log_leader;
   // Receives the RPC address of each node that waits for a coordinator.

@@ -53,4 +53,18 @@ ClusterTime ComputeClusterTime(const NodeTracker& tracker, const Topology& topol
   return {};
 }
 
+ClusterTime ClusterTimeSource::GetTime(const Topology& topology, uint64_t clock_id) {
+  const TimePoint now = clock_.GetTime();
+  if (median_us_ && now < time_ + kTickInterval && clock_id == clock_id_ &&
+      topology.GetVersion() == topology_version_) {
+    return {.median_us = *median_us_ + (now - time_) / 1us};
+  }
+  const ClusterTime time = ComputeClusterTime(tracker_, topology, clock_);
+  median_us_ = time.median_us;
+  time_ = now;
+  clock_id_ = clock_id;
+  topology_version_ = topology.GetVersion();
+  return time;
+}
+
 }  // namespace waybill

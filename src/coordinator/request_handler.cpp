@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/log.h"
-#include "coordinator/median_wall_times.h"
 #include "manifest/placement.h"
 #include "manifest/proto_conversion.h"
 #include "manifest/topology_delta.h"
@@ -103,7 +102,7 @@ Task<StatusOr<proto::RegisterResponse>> RequestHandler::HandleRegister(
   proto::RegisterResponse response;
   FillHeader(response.mutable_header());
   response.set_is_registered(is_registered);
-  FillWallTime(node_tracker_, *state_.GetTopology(), clock_, response);
+  cluster_time_.FillWallTime(*state_.GetTopology(), response);
   *response.mutable_topology() = state_.GetTopology()->GetMessage();
   SetPosition(*response.mutable_topology());
   co_return response;
@@ -370,7 +369,7 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::MakeSyncResponse(
   response.set_is_current(is_current);
   if (request.is_log_suspect()) response.set_log_index(state_.GetIndex());
   const Topology& topology = *state_.GetTopology();
-  FillWallTime(node_tracker_, topology, clock_, response);
+  cluster_time_.FillWallTime(topology, response);
   if (request.mode() == proto::SYNC_MODE_PERIODIC) {
     for (const proto::ShardCursor& cursor : request.cursors()) {
       AddDeferringReplicas(topology, node_tracker_, cursor.shard_id(), response);

@@ -2,6 +2,7 @@
 
 #include "coordinator/commit_cohorts.h"
 #include "coordinator/failover/dispatcher.h"
+#include "coordinator/median_wall_times.h"
 #include "coordinator/name_guard.h"
 #include "coordinator/node_tracker.h"
 #include "coordinator/operations/operation_driver.h"
@@ -57,6 +58,7 @@ class RequestHandler {
   TrafficTracker& traffic_tracker_;
   const OperationDriver& operation_driver_;
   const StatusSource add_host_status_;
+  ClusterTimeSource cluster_time_{node_tracker_, clock_};
   UpdatePacer update_pacer_;
   CommitCohorts cohorts_;
   NameGuard name_guard_;

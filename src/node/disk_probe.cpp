@@ -122,7 +122,7 @@ Task<Status> DiskProbe::CheckNow() {
 
 Task<> DiskProbe::WaitForNextRound(Probe& probe) {
   probe.finished_count = probe.started_count;
-  co_await round_requested_.WaitUntil(runtime_.clock, runtime_.clock.GetTime() + kProbeInterval,
+  co_await round_requested_.WaitUntil(runtime_.clock, runtime_.clock.GetNextTick(kProbeInterval),
                                       [&] { return probe.requested_count > probe.started_count; });
   ++probe.started_count;
 }
@@ -171,7 +171,7 @@ Task<> DiskProbe::MonitorPendingCalls() {
   std::deque<uint64_t> call_ids(kTimeoutIntervalCount - 1, 0);
   while (true) {
     call_ids.push_back(GetLastDiskCallId());
-    co_await SleepFor(runtime_.clock, kProbeInterval);
+    co_await SleepUntilTick(runtime_.clock, kProbeInterval);
     const std::string call = DescribePendingDiskCall(data_directory_, call_ids.front());
     call_ids.pop_front();
     SetResult(call.empty() ? OkStatus() : MakeTimeoutError(call), pending_call_result_);

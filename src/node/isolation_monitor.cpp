@@ -13,11 +13,11 @@ namespace {
 
 // Two sync intervals. With two rounds of probes, a partition is detected within a second.
 constexpr Duration kMaxAnswerAge = 400ms;
-constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kStatusTimeout = 1s;
 // The sample keeps a failover of the coordinator from making every node call every other.
 constexpr size_t kSampleShardCount = 3;
-// Most nodes of a sample may still be a minority of all.
+// Most nodes of that sample may still be a minority of all. This one bounds a node's connections.
+constexpr size_t kFullCheckShardCount = 12;
 constexpr Duration kFullCheckInterval = 5s;
 
 Task<> AddIfReached(RpcClient& rpc, const proto::Process& node, std::set<NodeId>& reached_ids) {
@@ -82,7 +82,7 @@ Task<bool> HasShardMoved(RpcClient& rpc, SharedTopology topology, size_t shard_i
 Task<> MonitorTopology(Clock& clock, RpcClient& rpc, TopologyWatcher& watcher, size_t shard_index,
                        std::function<TimePoint()> get_deadline) {
   while (true) {
-    co_await SleepUntil(clock, std::max(get_deadline(), clock.GetTime() + kCheckInterval));
+    co_await SleepUntil(clock, std::max(get_deadline(), clock.GetNextTick()));
     const SharedTopology topology = watcher.GetTopology();
     const auto is_unconfirmed = [&] {
       return clock.GetTime() >= get_deadline() && watcher.GetTopology() == topology;
@@ -93,8 +93,7 @@ Task<> MonitorTopology(Clock& clock, RpcClient& rpc, TopologyWatcher& watcher, s
     }
     LogWarning("the shards have changed, but no coordinator answers");
     watcher.SetOutdated(true);
-    while (is_unconfirmed())
-      co_await watcher.WaitForChange(*topology, clock.GetTime() + kCheckInterval);
+    while (is_unconfirmed()) co_await watcher.WaitForChange(*topology, clock.GetNextTick());
     watcher.SetOutdated(false);
   }
 }
@@ -118,7 +117,7 @@ Task<> MonitorIsolation(Clock& clock, RpcClient& rpc, TopologyWatcher& watcher, 
         !watcher.GetIsolationError().ok() ||
         clock.GetTime() >= std::max(full_check_time, get_deadline()) + kFullCheckInterval;
     if (needs_full_check) full_check_time = clock.GetTime();
-    for (const size_t shard_count : {kSampleShardCount, SIZE_MAX}) {
+    for (const size_t shard_count : {kSampleShardCount, kFullCheckShardCount}) {
       if (!is_isolated) break;
       if (needs_full_check && shard_count == kSampleShardCount) continue;
       const bool is_connected =
@@ -130,7 +129,7 @@ Task<> MonitorIsolation(Clock& clock, RpcClient& rpc, TopologyWatcher& watcher, 
                   : LogInfo("the node is no longer isolated");
       watcher.SetIsolationError(is_isolated ? error : OkStatus());
     }
-    co_await SleepUntil(clock, std::max(get_deadline(), clock.GetTime() + kCheckInterval));
+    co_await SleepUntil(clock, std::max(get_deadline(), clock.GetNextTick()));
   }
 }
 

@@ -13,7 +13,6 @@ namespace {
 // The RpcClient detects a silent peer much sooner.
 constexpr Duration kCallTimeout = 2s;
 constexpr Duration kCheckInterval = 1s;
-constexpr Duration kRetryDelay = 100ms;
 // A link is down after this many failures in a row. That takes longer than a heartbeat timeout, so
 // a process that has exited is reported as down, and not as unreachable.
 constexpr int kMinDownFailureCount = 22;
@@ -75,7 +74,7 @@ Task<> LinkMonitor::AddLinkIfFailed(proto::Process process, proto::CheckNodeResp
     status = co_await CheckLink(rpc_, process, kReplicaProbePaddingSize);
     if (status.ok()) co_return;
     if (clock_.GetTime() >= deadline) break;
-    co_await SleepFor(clock_, kRetryDelay);
+    co_await SleepUntilTick(clock_);
   }
   proto::LinkReport& entry = *response.add_failed_links();
   entry.set_process_id(process.id());
@@ -127,14 +126,14 @@ Task<> LinkMonitor::MonitorLink(proto::Process process, Link& link) {
     }
     failure_count = status.ok() ? 0 : std::min(failure_count + 1, kMinDownFailureCount);
     if (status.ok() || failure_count == kMinDownFailureCount) link.result = status;
-    co_await SleepFor(clock_, status.ok() ? kCheckInterval : kRetryDelay);
+    co_await SleepUntilTick(clock_, status.ok() ? kCheckInterval : kTickInterval);
   }
 }
 
 // The RpcClient keeps probing an unreachable address until it answers.
 Task<> LinkMonitor::MonitorGatewayLinks() {
   while (true) {
-    co_await SleepFor(clock_, kCheckInterval);
+    co_await SleepUntilTick(clock_, kCheckInterval);
     auto previous_counts = std::exchange(gateway_failure_counts_, {});
     for (const proto::Shard& shard : topology_->GetMessage().shards()) {
       for (const proto::ReplicaAssignment& replica : shard.replicas()) {

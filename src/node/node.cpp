@@ -308,9 +308,10 @@ class Node::Implementation {
                     {[this](ShardState& shard) { StartShardTasks(shard); },
                      [this](const JournalIdentity&) { return keeper_.WaitUntilStored(); }},
                     std::move(recovered.journals));
+    router_.GetQueryRouter().SetMaxBusyCallCount(options_.max_busy_query_call_count);
     witness_.Start(*context_, coordinators_);
-    if (options_.should_preconnect)
-      tasks_.Spawn(PreconnectPeers(runtime_, topology_watcher_, rpc_));
+    tasks_.Spawn(options_.should_preconnect ? PreconnectPeers(runtime_, topology_watcher_, rpc_)
+                                            : CloseUnusedConnections(runtime_.clock, rpc_));
     tasks_.Spawn(RestoreEarlierEpochs(
         *context_, [this] { return replicas_.IsReady(); }, MakeRestoreWriter()));
     tasks_.Spawn(MonitorIsolation(runtime_.clock, rpc_, topology_watcher_, node_id_,

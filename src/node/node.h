@@ -32,6 +32,10 @@ struct NodeOptions {
   AccessOptions access;
   std::vector<std::string> coordinator_addresses;
   bool should_preconnect = false;  // See PreconnectPeers. Without TLS, connecting is cheap.
+  // If not 0, a query asks only this many shards at a time while the node takes writes. Where
+  // dozens of nodes share processors, that halves the lookup p99 beside dashboards. It is off
+  // because it triples the time of a query (journal/crowded-hosts.md).
+  size_t max_busy_query_call_count = 0;
   ProbeOptions probe;
   PartStoreOptions store;
   ReplicaOptions replica;

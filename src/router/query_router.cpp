@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "manifest/crowded_host.h"
 #include "query/group_table.h"
 #include "query/query_job.h"
 #include "router/query_fan_out.h"
@@ -10,9 +9,6 @@
 
 namespace waybill {
 namespace {
-
-// Replaces kMaxQueryCallCount.
-constexpr size_t kMaxCrowdedHostCallCount = 2;
 
 // Rows are spread over the shards at random, so the mean and three standard deviations mostly fill
 // a page in one round. The extra row shows whether more remain.
@@ -155,10 +151,8 @@ StatusOr<Reservation> QueryRouter::ReserveMemory(size_t byte_count) {
 }
 
 size_t QueryRouter::ComputeMaxCallCount() const {
-  if (!CheckTopology(topology_).ok() || !writer_.HasRecentWrites()) return kMaxQueryCallCount;
-  const NodeId node_id = topology_->GetMessage().shards(0).replicas(0).node_id();
-  const bool is_crowded = CountNodesOnSameHost(*topology_, node_id) > kMaxUncrowdedNodeCount;
-  return is_crowded ? kMaxCrowdedHostCallCount : kMaxQueryCallCount;
+  return max_busy_call_count_ != 0 && writer_.HasRecentWrites() ? max_busy_call_count_
+                                                                : kMaxQueryCallCount;
 }
 
 // A lost cancellation costs only time: the replica stops at the query's deadline.

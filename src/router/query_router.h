@@ -19,6 +19,9 @@ class QueryRouter {
   QueryRouter(Runtime& runtime, RpcClient& rpc, const SharedTopology& topology,
               ReplicaReader& reader, const WriteRouter& writer);
 
+  // See NodeOptions::max_busy_query_call_count.
+  void SetMaxBusyCallCount(size_t call_count) { max_busy_call_count_ = call_count; }
+
   // Each ignores request.hash_range and request.control.
 
   // Returns the body of the HTTP response.
@@ -50,6 +53,7 @@ class QueryRouter {
   const SharedTopology& topology_;
   ReplicaReader& reader_;
   const WriteRouter& writer_;
+  size_t max_busy_call_count_ = 0;
   Budget query_budget_{kMaxRunningQueryCount};
   Budget memory_budget_{kQueryMemoryBytes};
   std::shared_ptr<CancellationQueue> cancellations_ = std::make_shared<CancellationQueue>();

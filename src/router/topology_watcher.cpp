@@ -37,6 +37,13 @@ void ForgetDepartedPeers(const Topology& old_topology, const Topology& new_topol
   }
 }
 
+Task<> CloseUnusedConnections(Clock& clock, RpcClient& rpc) {
+  while (true) {
+    co_await SleepUntilTick(clock, 100 * kTickInterval);
+    rpc.CloseUnusedConnections();
+  }
+}
+
 Task<> PreconnectPeers(Runtime& runtime, TopologyWatcher& watcher, RpcClient& rpc) {
   constexpr Duration kConnectInterval = 20ms;
   while (true) {

@@ -60,4 +60,8 @@ void ForgetDepartedPeers(const Topology& old_topology, const Topology& new_topol
 // the first requests would wait for all the TLS handshakes at once. Never returns.
 Task<> PreconnectPeers(Runtime& runtime, TopologyWatcher& watcher, RpcClient& rpc);
 
+// The alternative where connecting is cheap: an idle node then keeps only the connections to its
+// replicas' peers and the coordinators.
+Task<> CloseUnusedConnections(Clock& clock, RpcClient& rpc);
+
 }  // namespace waybill

@@ -15,6 +15,10 @@ constexpr size_t kMaxPendingCallCount = 8192;
 // therefore uses up one check at most, and the probe reply is read before the next one.
 constexpr int kChecksPerProbeTimeout = 5;
 
+constexpr int kMaxProbeDelayFactor = 8;
+// This many unreachable peers are probed at the full rate. More share it, until they are called.
+constexpr int64_t kMaxFullRatePeerCount = 6;
+
 // Keeps all the clients of a failed process from reconnecting at the same instant.
 constexpr double kProbeJitter = 0.25;
 // After a partition, a new connection is faster than TCP's retransmission backoff.
@@ -53,9 +57,12 @@ Status Peer::StartCall(PendingCall& call, uint16_t method_id, NodeId node_id,
                        const google::protobuf::MessageLite& request, Duration timeout,
                        RequestClass request_class) {
   const TimePoint now = context_.runtime.clock.GetTime();
-  last_use_time_ = now;
+  last_use_time_ = last_call_time_ = now;
   node_id_ = node_id;
-  if (!IsReachable()) return failure_;
+  if (!IsReachable()) {
+    ScheduleCheck(std::min(check_time_, last_probe_time_ + kMaxBackgroundProbeInterval));
+    return failure_;
+  }
 
   Connection& connection = GetOrOpenConnection();
   if (connection.GetQueuedByteCount() >= kMaxQueuedByteCount ||
@@ -73,10 +80,11 @@ Status Peer::StartCall(PendingCall& call, uint16_t method_id, NodeId node_id,
 
   call.peer = this;
   call.id = header.call_id;
+  if (request_class != RequestClass::kBulk) call.start_time = now;
   call.deadline = now + std::min(timeout, TimePoint::max() - now);
   calls_.push_back(call);
   // The check outlives the call, so that abandoned and expired calls detect a silent peer too.
-  if (check_time_ == TimePoint::max()) ScheduleCheck(now + context_.options.probe_delay);
+  if (check_time_ == TimePoint::max()) ScheduleCheck(now + GetProbeDelay(now));
   context_.schedule_timeouts(call.deadline);
   return OkStatus();
 }
@@ -87,7 +95,9 @@ void Peer::Preconnect() {
 }
 
 void Peer::StartCheck() {
-  if (check_time_ == TimePoint::max()) ScheduleCheck(context_.runtime.clock.GetTime());
+  if (check_time_ != TimePoint::max()) return;
+  const TimePoint now = context_.runtime.clock.GetTime();
+  ScheduleCheck(std::max(now, last_activity_time_ + GetProbeDelay(now)));
 }
 
 TimePoint Peer::HandleTimeouts(TimePoint now) {
@@ -116,6 +126,10 @@ bool Peer::IsExpired(TimePoint now) const {
   return !IsReachable() && now - last_use_time_ >= kUnusedAddressTimeout;
 }
 
+bool Peer::IsUnused(TimePoint now) const {
+  return check_time_ == TimePoint::max() && now - last_use_time_ >= kUnusedAddressTimeout;
+}
+
 void Peer::HandleData(std::string_view bytes) {
   last_activity_time_ = context_.runtime.clock.GetTime();
   if (last_activity_time_ - context_.options.probe_timeout > probe_time_) RecordLateReply();
@@ -128,7 +142,7 @@ void Peer::HandleData(std::string_view bytes) {
   if (!IsReachable()) return;
   probe_wait_ = {};
   ScheduleCheck(calls_.empty() ? TimePoint::max()
-                               : last_activity_time_ + context_.options.probe_delay);
+                               : last_activity_time_ + GetProbeDelay(last_activity_time_));
 }
 
 void Peer::HandleClose(const Status& cause) {
@@ -157,10 +171,27 @@ Status Peer::HandleFrame(const FrameHeader& header, std::string_view payload) {
   if (entry == calls_.end()) return OkStatus();  // The call has failed or was abandoned.
   PendingCall& call = *entry;
   calls_.erase(entry);
+  if (call.start_time != TimePoint::max()) RecordReplyLatency(call.start_time);
   CompleteCall(call, header.kind == FrameKind::kError
                          ? DecodeErrorFrame(header, payload, context_.message_version)
                          : ParseMessage(payload, *call.response));
   return OkStatus();
+}
+
+// The limit on a sample keeps one long call from delaying the detection of a failure.
+void Peer::RecordReplyLatency(TimePoint start_time) {
+  const TimePoint now = last_activity_time_;
+  const Duration max_latency = GetProbeDelay(now) * (reply_latency_.GetMean(now) ? 2 : 1);
+  reply_latency_.AddSample(std::max(start_time, now - max_latency), now);
+}
+
+// So the probes of a slow peer stay fewer than its replies.
+Duration Peer::GetProbeDelay(TimePoint now) const {
+  const Duration min_delay = context_.options.probe_delay;
+  // A process that stalls gets one probe for each stall, which the probe timeout has to measure.
+  if (timeout_backoff_.HasRecentLateReply(now)) return min_delay;
+  const Duration latency = reply_latency_.GetMean(now).value_or(Duration());
+  return latency <= min_delay ? min_delay : std::min(2 * latency, kMaxProbeDelayFactor * min_delay);
 }
 
 void Peer::RecordLateReply() {
@@ -172,7 +203,8 @@ void Peer::RecordLateReply() {
 }
 
 Duration Peer::GetProbeTimeout(TimePoint now) const {
-  return std::max({context_.options.probe_timeout, timeout_backoff_.GetMinTimeout(now),
+  return std::max({context_.options.probe_timeout, GetProbeDelay(now),
+                   timeout_backoff_.GetMinTimeout(now),
                    context_.timeout_backoff.GetMinTimeout(now)});
 }
 
@@ -202,13 +234,19 @@ void Peer::CheckUnreachablePeer(TimePoint now) {
 
 void Peer::ScheduleCheck(TimePoint time) {
   check_time_ = time;
-  if (time == TimePoint::max()) return unlink();
-  if (!is_linked()) context_.active_peers.push_back(*this);
+  if (time == TimePoint::max()) {
+    unlink();
+  } else if (!is_linked()) {
+    context_.active_peers.push_back(*this);
+  }
   context_.schedule_timeouts(time);
 }
 
 void Peer::ScheduleBackgroundProbe(TimePoint now) {
-  ScheduleCheck(now + probe_backoff_.GetNextDelay(context_.runtime.random, kProbeJitter));
+  const bool is_called = last_call_time_ > std::exchange(last_probe_time_, now);
+  const int64_t peer_count = is_called ? 0 : int64_t(context_.unreachable_count);
+  ScheduleCheck(now + probe_backoff_.GetNextDelay(context_.runtime.random, kProbeJitter) *
+                          std::max(peer_count, kMaxFullRatePeerCount) / kMaxFullRatePeerCount);
 }
 
 void Peer::MarkUnreachable(std::string_view cause) {

@@ -11,12 +11,14 @@
 #include "rpc/loss_sampler.h"
 #include "rpc/probe_timeout_backoff.h"
 #include "runtime/backoff.h"
+#include "runtime/latency_estimate.h"
 #include "runtime/runtime.h"
 
 namespace waybill {
 
 struct ProbeOptions {
-  // A peer that has been silent for this long while a call is pending is probed.
+  // A peer that has been silent for this long while a call is pending is probed. The delay
+  // grows with the latency of a peer whose replies take longer than that on average.
   Duration probe_delay = 50ms;
   // A peer that leaves the probe unanswered for this long is unreachable. ProbeTimeoutBackoff
   // extends it on a slow machine.
@@ -24,6 +26,8 @@ struct ProbeOptions {
 };
 
 namespace internal {
+
+inline constexpr Duration kMaxBackgroundProbeInterval = 200ms;
 
 class Peer;
 
@@ -40,6 +44,7 @@ struct PendingCall : boost::intrusive::set_base_hook<> {
   ~PendingCall();
 
   google::protobuf::MessageLite* response = nullptr;
+  TimePoint start_time = TimePoint::max();  // max: its latency says nothing about the peer.
   TimePoint deadline;
   Peer* peer = nullptr;  // Set while the call waits for its reply.
   uint64_t id = 0;
@@ -53,7 +58,8 @@ struct PeerContext {
   ProbeOptions options;
   ClusterId cluster_id = 0;
   uint16_t message_version = 0;
-  // Arranges a call of Peer::HandleTimeouts no later than the given time.
+  // Arranges a call of Peer::HandleTimeouts no later than the given time. TimePoint::max()
+  // reports that a peer has left active_peers.
   absl::AnyInvocable<void(TimePoint)> schedule_timeouts;
   // Called when a reachable peer has been silent for so long that it is probed.
   absl::AnyInvocable<void()> on_silence;
@@ -82,7 +88,7 @@ class Peer final : public AutoUnlinkHook, private ConnectionHandler {
                    const google::protobuf::MessageLite& request, Duration timeout,
                    RequestClass request_class);
   void Preconnect();
-  // Probes at once, unless the peer is being checked already.
+  // Probes as if a call had been pending since the last reply, unless the peer is being checked.
   void StartCheck();
   void AbandonCall(const PendingCall& call) { calls_.erase(calls_.iterator_to(call)); }
 
@@ -98,6 +104,8 @@ class Peer final : public AutoUnlinkHook, private ConnectionHandler {
   void RecordInterest();
   // True if the address is unreachable and has not been used for a long time.
   bool IsExpired(TimePoint now) const;
+  // The same for a reachable address.
+  bool IsUnused(TimePoint now) const;
 
  private:
   void HandleData(std::string_view bytes) override;
@@ -105,6 +113,8 @@ class Peer final : public AutoUnlinkHook, private ConnectionHandler {
   void HandleHandshakeProgress() override;
   Status HandleFrame(const FrameHeader& header, std::string_view payload);
 
+  void RecordReplyLatency(TimePoint start_time);
+  Duration GetProbeDelay(TimePoint now) const;
   void RecordLateReply();
   Duration GetProbeTimeout(TimePoint now) const;
   void CheckReachablePeer(TimePoint now);
@@ -135,9 +145,12 @@ class Peer final : public AutoUnlinkHook, private ConnectionHandler {
   Duration probe_wait_{};
   TimePoint probe_time_ = TimePoint::max();  // max: no probe awaits a reply on connection_.
   ProbeTimeoutBackoff timeout_backoff_;
-  Backoff probe_backoff_{10ms, 200ms};
+  LatencyEstimate reply_latency_;
+  Backoff probe_backoff_{10ms, kMaxBackgroundProbeInterval};
   TimePoint last_activity_time_;  // When connection_ was opened or last received bytes.
   TimePoint last_use_time_;
+  TimePoint last_call_time_;
+  TimePoint last_probe_time_;  // While the peer is unreachable.
 };
 
 }  // namespace internal

@@ -24,6 +24,8 @@ class ProbeTimeoutBackoff {
     return true;
   }
 
+  bool HasRecentLateReply(TimePoint now) const { return now < last_reply_time_ + kMaxActiveTime; }
+
   // Zero unless late replies are frequent.
   Duration GetMinTimeout(TimePoint now) const {
     if (now + kActivationTime >= expiry_time_) return {};

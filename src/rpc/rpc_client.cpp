@@ -1,6 +1,7 @@
 #include "rpc/rpc_client.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace waybill {
 namespace {
@@ -60,6 +61,13 @@ Status RpcClient::StartCall(internal::PendingCall& call, uint16_t method_id, Rec
   return MarkAsCallResult(WithOutcome(std::move(status), WriteOutcome::kNotApplied));
 }
 
+void RpcClient::CloseUnusedConnections() {
+  const TimePoint now = context_.runtime.clock.GetTime();
+  std::erase_if(peers_, [&](const auto& peer) {
+    return peer->IsUnused(now) && peers_by_address_.erase(peer->GetAddress()) > 0;
+  });
+}
+
 internal::Peer& RpcClient::GetOrAddPeer(std::string_view address) {
   const auto entry = peers_by_address_.find(address);
   if (entry != peers_by_address_.end()) return *entry->second;
@@ -74,8 +82,12 @@ void RpcClient::CheckCriticalPeer() {
 }
 
 void RpcClient::ScheduleTimeouts(TimePoint time) {
-  if (time >= timer_deadline_) return;
   Clock& clock = context_.runtime.clock;
+  if (context_.active_peers.empty() && timer_.sequence != 0) {
+    clock.CancelTimer(std::exchange(timer_, {}));
+    timer_deadline_ = TimePoint::max();
+  }
+  if (time >= timer_deadline_) return;
   if (timer_.sequence != 0) clock.CancelTimer(timer_);
   timer_deadline_ = time;
   timer_ = clock.StartTimer(time, [this] { HandleTimeouts(); });

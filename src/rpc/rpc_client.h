@@ -66,6 +66,9 @@ class RpcClient {
   // with kUnavailable.
   void ForgetPeer(std::string_view address);
 
+  // Forgets the reachable addresses that have not been called for a minute.
+  void CloseUnusedConnections();
+
   const LossCounts& GetLossCounts() const { return context_.losses; }
   // Of the current connection to address, or 0.
   uint64_t GetRetransmissionCount(std::string_view address) const;
@@ -95,7 +98,7 @@ class RpcClient {
   std::vector<std::unique_ptr<internal::Peer>> peers_;  // Gives a deterministic order.
   absl::flat_hash_map<std::string_view, internal::Peer*> peers_by_address_;
   std::string critical_address_;
-  // One timer serves every deadline and probe, and a call that completes leaves it alone.
+  // One timer serves every deadline and probe, and only the end of the last call cancels it.
   TimerId timer_;
   TimePoint timer_deadline_ = TimePoint::max();
 };

@@ -21,6 +21,9 @@ struct TimerId {
   auto operator<=>(const TimerId&) const = default;
 };
 
+// The periodic work of a process runs on multiples of this, so that it shares its wake-ups.
+inline constexpr Duration kTickInterval = 100ms;
+
 // Time and timers. Only the event loop thread may call these methods, apart from GetTime.
 class Clock {
  public:
@@ -35,6 +38,15 @@ class Clock {
   virtual TimerId StartTimer(TimePoint deadline, Callback callback) = 0;
   // Has no effect on a timer that has fired.
   virtual void CancelTimer(TimerId timer) = 0;
+
+  // The first time after now at which all loops with this interval, or a divisor of it, are due.
+  TimePoint GetNextTick(Duration interval = kTickInterval) const {
+    const TimePoint now = GetTime();
+    return now + interval - (now.time_since_epoch() + tick_phase_) % interval;
+  }
+
+ protected:
+  Duration tick_phase_{};  // Keeps the processes of one host from waking together.
 };
 
 }  // namespace waybill

@@ -15,6 +15,9 @@ namespace {
 // Most timers are cancelled. The kernel timer keeps a cancelled deadline until it is this close, so
 // that a series of short calls costs neither a system call each nor a needless wake-up.
 constexpr Duration kRearmMargin = 3ms;
+// A loop that has just slept for this long is idle. Its next wake-up would be the needless one,
+// which costs more than the system call.
+constexpr Duration kMinIdleWait = 10ms;
 
 }  // namespace
 
@@ -63,8 +66,10 @@ WakeUpTimer::WakeUpTimer(Reactor& reactor) : EventSource(reactor) {
 }
 
 void WakeUpTimer::SetDeadline(TimePoint deadline, TimePoint now) {
+  if (now - std::exchange(wait_time_, now) > kMinIdleWait) idle_end_time_ = now + kMinIdleWait;
   if (deadline == armed_deadline_) return;
-  if (deadline > armed_deadline_ && armed_deadline_ > now + kRearmMargin) return;
+  if (now >= idle_end_time_ && deadline > armed_deadline_ && armed_deadline_ > now + kRearmMargin)
+    return;
   armed_deadline_ = deadline;
   const Duration time = deadline.time_since_epoch();
   const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};

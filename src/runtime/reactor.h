@@ -71,6 +71,8 @@ class WakeUpTimer final : public EventSource {
   void HandleEvents(uint32_t /*events*/) override {}
 
   TimePoint armed_deadline_ = TimePoint::max();
+  TimePoint wait_time_;  // When the last wait began.
+  TimePoint idle_end_time_;
 };
 
 // Runs each epoll event as one event of the loop: the source's handler, the coroutines that it made

@@ -40,6 +40,10 @@ inline WaitOperation SleepFor(Clock& clock, Duration duration) {
   return SleepUntil(clock, clock.GetTime() + duration);
 }
 
+inline WaitOperation SleepUntilTick(Clock& clock, Duration interval = kTickInterval) {
+  return SleepUntil(clock, clock.GetNextTick(interval));
+}
+
 // A condition variable. A notification without a waiter is lost, so wait on a predicate.
 class Signal {
  public:

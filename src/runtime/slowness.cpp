@@ -44,7 +44,7 @@ Duration LatencyWindow::GetSustainedLatency(Duration severe_latency) const {
 
 std::optional<Duration> LatencyWindow::GetRecentLatency() const {
   if (intervals_.empty()) return std::nullopt;
-  return std::max(intervals_.front().mean, GetRankedMean((intervals_.size() - 1) / 2));
+  return std::max(intervals_.front().mean, GetRankedMean((intervals_.size() - 1) / 4));
 }
 
 Duration LatencyWindow::GetRankedMean(size_t rank) const {

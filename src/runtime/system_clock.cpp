@@ -2,10 +2,13 @@
 
 #include <algorithm>
 #include <ctime>
+#include <random>
 
 #include "runtime/signal.h"
 
 namespace waybill::internal {
+
+SystemClock::SystemClock() { tick_phase_ = 1us * std::random_device()(); }
 
 TimePoint SystemClock::GetTime() const {
   timespec time{};

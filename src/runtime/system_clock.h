@@ -11,6 +11,8 @@ namespace waybill::internal {
 // Keeps the timers. The Reactor waits for their deadlines, so no method makes a system call.
 class SystemClock final : public Clock {
  public:
+  SystemClock();
+
   TimePoint GetTime() const override;
   int64_t GetWallTimeUs() const override;
   TimerId StartTimer(TimePoint deadline, Callback callback) override;

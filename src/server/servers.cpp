@@ -280,7 +280,8 @@ Status RunCoordinator(CoordinatorConfig config) {
                                          .own_role_name = kAdminRoleName}));
   TlsRuntime runtime(loop.GetRuntime(), tls);
   EtcdLog log(loop.GetRuntime(), config.etcd_endpoints, {.tls = tls});
-  EtcdLeadership leadership(loop.GetRuntime(), log);
+  const std::shared_ptr<ProbePacer> probe_pacer = options.probe_pacer;
+  EtcdLeadership leadership(loop.GetRuntime(), log, *probe_pacer);
   EtcdMonitor etcd_monitor(loop.GetRuntime(), log, leadership, tls);
   options.metric_sources = {MakeProcessMetricSource(loop, *log_writer),
                             std::bind_front(&TlsReloader::AddMetrics, &reloader),

@@ -86,7 +86,7 @@ std::string PartStore::SelectNextFilePath() {
 // An idle node also counts as a holder: for duplicates, releases and the cluster's health.
 Task<> PartStore::RunPathChecks() {
   while (jobs_.GetFatalError().ok()) {
-    co_await SleepFor(runtime_.clock, kPathCheckInterval);
+    co_await SleepUntilTick(runtime_.clock, kPathCheckInterval);
     jobs_.ReportIfFatal(jobs_.GetGuard().CheckPaths());
     jobs_.ReportIfFatal(segments_->CheckPaths());
     jobs_.ReportIfFatal(files_->GetStagingArea().GetSyncFailure());

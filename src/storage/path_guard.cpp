@@ -18,7 +18,7 @@ Status PathGuard::CheckPaths() const {
 Task<Status> WaitForChangedPath(Runtime& runtime, SharedPathGuard guard) {
   Status status;
   while (!absl::IsAborted(status)) {
-    co_await SleepFor(runtime.clock, kPathCheckInterval);
+    co_await SleepUntilTick(runtime.clock, kPathCheckInterval);
     status = guard->CheckPaths();
   }
   co_return status;

@@ -105,6 +105,11 @@ void AddNodeCommand(CommandSet& commands) {
   command.add_option("--merge-fan-in", merge.fan_in, "Parts of one size that are merged together")
       ->check(CLI::Range(2, 16))
       ->capture_default_str();
+  command
+      .add_option("--busy-query-shards", options.max_busy_query_call_count,
+                  "Shards that a query asks at a time during writes, for nodes that share a host")
+      ->envname("WAYBILL_BUSY_QUERY_SHARDS")
+      ->check(CLI::Range(1, 16));
   AddMibFlag(command, "--cache-mib", options.store.cache.byte_count, 1,
              "Memory for part indexes and filters");
   ScrubOptions& scrub = options.replica.scrub;

@@ -86,6 +86,7 @@ void AppendLargeClusterFlags(const LocalProcess& process, std::span<const Config
   };
   add_default(ProcessRole::kNode, "commit_tick_ms", 20);
   add_default(ProcessRole::kNode, "parts_in_flight", 1);
+  add_default(ProcessRole::kNode, "verify_mib_per_second", 3);
   add_default(ProcessRole::kCoordinator, "appends_in_flight", 1);
   add_default(ProcessRole::kCoordinator, "append_interval_ms", 5);
 }
@@ -370,6 +371,10 @@ StatusOr<SpawnOptions> LocalCluster::BuildSpawnOptions(const LocalProcess& proce
     environment.insert(environment.begin(), "STATE_DIRECTORY=" + GetDataDirectory(process));
   }
   ASSIGN_OR_RETURN(std::string executable_path, FindWaybill(process.binary_path));
+  // A node of release 3 would refuse the flag.
+  if (layout_.processes.size() >= kMinLargeClusterProcessCount) {
+    environment.emplace_back("WAYBILL_BUSY_QUERY_SHARDS=2");
+  }
   ASSIGN_OR_RETURN(std::vector<std::string> arguments, BuildArguments(process));
   return SpawnOptions{.executable_path = std::move(executable_path),
                       .arguments = std::move(arguments),

@@ -22,10 +22,12 @@ uint64_t ComputeLossPenaltyUs(size_t loss_count, size_t tolerated_count) {
 
 }  // namespace
 
-HostMonitor::HostMonitor(Clock& clock, RpcClient& rpc, std::string address,
-                         ReportSource fill_report)
+HostMonitor::HostMonitor(Clock& clock, RpcClient& rpc, const ClusterState& state, ProbePacer& pacer,
+                         std::string address, ReportSource fill_report)
     : clock_(clock),
       rpc_(rpc),
+      state_(state),
+      pacer_(pacer),
       address_(std::move(address)),
       fill_report_(std::move(fill_report)) {}
 
@@ -99,6 +101,7 @@ std::optional<proto::LatencyRange> HostMonitor::ComputeNetworkLatency() const {
 proto::ControlHostReport HostMonitor::MakeReport() const {
   proto::ControlHostReport report;
   report.set_coordinator_id(own_id_);
+  report.set_has_anomaly(pacer_.HasAnomaly(clock_.GetTime()));
   if (const auto latency = ComputeNetworkLatency()) *report.mutable_network() = *latency;
   if (const auto delay = loop_delay_.GetRange(clock_.GetTime())) {
     *report.mutable_loop_delay() = *delay;
@@ -114,7 +117,7 @@ Task<StatusOr<proto::ControlHostReport>> HostMonitor::HandleReportRequest() cons
 // A round trip counts from when its call was due, or this process would miss its own stalls.
 Task<> HostMonitor::MonitorPeer(Peer& peer) {
   for (TimePoint due_time = clock_.GetTime();;) {
-    co_await SleepUntil(clock_, due_time);
+    if (clock_.GetTime() < due_time) co_await SleepUntil(clock_, due_time);
     auto report = co_await rpc_.Call(kControlHostMethod, {peer.address}, {}, kCallTimeout);
     if (!report.ok()) {
       // One that answers with an error is stopping.
@@ -124,18 +127,32 @@ Task<> HostMonitor::MonitorPeer(Peer& peer) {
     }
     const TimePoint now = clock_.GetTime();
     peer.round_trip.AddSample(now - due_time, now);
+    if (report->has_anomaly()) pacer_.RequestDenseProbes(now);
     RecordLoss(peer);
     peer.report = *std::move(report);
     peer.report_expiry_time = now + kReportLifetime;
-    due_time = std::max(now, due_time + kCallInterval);
+    if (peer.address == state_.GetAppenderAddress()) {
+      due_time = std::max(now, due_time + kCallInterval);
+    } else {
+      due_time = co_await pacer_.WaitForNextProbe(clock_, due_time, kCallInterval);
+    }
   }
 }
 
-Task<> HostMonitor::MonitorLoopDelay() {
+Task<> HostMonitor::MonitorOwnHost(const LatencyHistogram& append_latencies,
+                                   const LossCounts& reply_losses) {
   while (true) {
+    const LatencyHistogram earlier_appends = append_latencies;
+    const uint64_t earlier_loss_count = reply_losses.loss_count;
     const TimePoint deadline = clock_.GetTime() + kTimerInterval;
     co_await SleepUntil(clock_, deadline);
-    loop_delay_.AddSample(clock_.GetTime() - deadline, clock_.GetTime());
+    const TimePoint now = clock_.GetTime();
+    loop_delay_.AddSample(now - deadline, now);
+    if (reply_losses.loss_count > earlier_loss_count) pacer_.RecordAnomaly(now, kLossWindow);
+    if (const int64_t count = append_latencies.GetCount() - earlier_appends.GetCount(); count > 0) {
+      const auto sum = std::chrono::round<Duration>(append_latencies.sum - earlier_appends.sum);
+      pacer_.RecordAppendLatency(sum / count, now);
+    }
   }
 }
 
@@ -143,7 +160,10 @@ Task<> HostMonitor::MonitorLoopDelay() {
 void HostMonitor::RecordLoss(Peer& peer) {
   const TimePoint now = clock_.GetTime();
   const uint64_t count = rpc_.GetRetransmissionCount(peer.address);
-  if (count > std::exchange(peer.retransmission_count, count)) peer.loss_times.push_back(now);
+  if (count > std::exchange(peer.retransmission_count, count)) {
+    peer.loss_times.push_back(now);
+    pacer_.RecordAnomaly(now, kLossWindow);
+  }
   std::erase_if(peer.loss_times, [&](TimePoint time) { return time + kLossWindow <= now; });
 }
 

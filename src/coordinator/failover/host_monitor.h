@@ -6,8 +6,11 @@
 #include <optional>
 #include <vector>
 
+#include "common/latency_histogram.h"
 #include "coordinator/failover/host_selection.h"
 #include "coordinator/log/probe_latency.h"
+#include "coordinator/log/probe_pacer.h"
+#include "manifest/cluster_state.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 
@@ -21,10 +24,14 @@ class HostMonitor {
   // Fills everything but coordinator_id, network and loop_delay.
   using ReportSource = std::function<void(proto::ControlHostReport&)>;
 
-  HostMonitor(Clock& clock, RpcClient& rpc, std::string address, ReportSource fill_report);
+  HostMonitor(Clock& clock, RpcClient& rpc, const ClusterState& state, ProbePacer& pacer,
+              std::string address, ReportSource fill_report);
 
   void AddMethods(RpcServer& server);
-  void Start() { tasks_.Spawn(MonitorLoopDelay()); }
+  // Both arguments must outlive the monitor.
+  void Start(const LatencyHistogram& append_latencies, const LossCounts& reply_losses) {
+    tasks_.Spawn(MonitorOwnHost(append_latencies, reply_losses));
+  }
   void ObserveTopology(const proto::Topology& topology);
 
   // This host, followed by those that have reported recently.
@@ -47,11 +54,13 @@ class HostMonitor {
   proto::ControlHostReport MakeReport() const;
   Task<StatusOr<proto::ControlHostReport>> HandleReportRequest() const;
   Task<> MonitorPeer(Peer& peer);
-  Task<> MonitorLoopDelay();
+  Task<> MonitorOwnHost(const LatencyHistogram& append_latencies, const LossCounts& reply_losses);
   void RecordLoss(Peer& peer);
 
   Clock& clock_;
   RpcClient& rpc_;
+  const ClusterState& state_;
+  ProbePacer& pacer_;
   const std::string address_;
   const ReportSource fill_report_;
   NodeId own_id_ = 0;

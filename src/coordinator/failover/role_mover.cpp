@@ -10,7 +10,6 @@
 namespace waybill {
 namespace {
 
-constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kDrainTimeout = 150ms;
 // A handover that fails stalls the commits for kSuccessionTimeout.
 constexpr Backoff kHandoverBackoff(1s, 60s);
@@ -59,7 +58,7 @@ Task<> RoleMover::RunLoop() {
   Backoff handover_backoff = kHandoverBackoff;
   TimePoint next_handover_time = TimePoint::min();
   while (true) {
-    co_await SleepFor(clock_, kCheckInterval);
+    co_await SleepUntilTick(clock_);
     if (is_stopping_) co_return;
     const TimePoint now = clock_.GetTime();
     const std::vector<ControlHost> hosts = monitor_.ListHosts();

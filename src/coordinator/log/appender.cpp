@@ -17,7 +17,6 @@ constexpr int kLogTimeoutFactor = 4;
 // The timeout once the log has been silent for log_timeout_.
 constexpr Duration kOutageTimeout = 50ms;
 constexpr Duration kRetryDelay = 20ms;
-constexpr Duration kFollowerPollInterval = 25ms;
 // An idle appender only needs to notice that it has been replaced.
 constexpr Duration kAppenderPollInterval = 500ms;
 
@@ -113,7 +112,7 @@ TimePoint Appender::GetAppendTime() const {
 TimePoint Appender::GetPollTime() const {
   if (has_unread_records_) return last_access_time_;
   if (!IsActive() || !follower_.GetStopStatus().ok()) {
-    return last_access_time_ + kFollowerPollInterval;
+    return last_access_time_ + kTickInterval;
   }
   return queue_.empty() ? last_access_time_ + kAppenderPollInterval : TimePoint::max();
 }

@@ -22,10 +22,11 @@ Task<> RequestTransfer(EtcdAdmin& admin, std::string leader_endpoint, uint64_t m
 
 }  // namespace
 
-EtcdLeadership::EtcdLeadership(Runtime& runtime, EtcdLog& log)
+EtcdLeadership::EtcdLeadership(Runtime& runtime, EtcdLog& log, ProbePacer& pacer)
     : clock_(runtime.clock),
       random_(runtime.random),
       log_(log),
+      pacer_(pacer),
       admin_(log.GetClient()),
       own_endpoint_(log.ListEndpoints().front()) {
   tasks_.Spawn(FollowEndpoints());
@@ -43,7 +44,7 @@ Task<> EtcdLeadership::FollowEndpoints() {
       Member& member = members_[endpoint];
       if (member.poll.IsEmpty()) member.poll.Spawn(PollMember(endpoint, member));
     }
-    co_await SleepFor(clock_, kPollInterval);
+    co_await SleepUntilTick(clock_);
   }
 }
 
@@ -53,7 +54,10 @@ Task<> EtcdLeadership::PollMember(std::string endpoint, Member& member) {
     const StatusOr<etcd::StatusResponse> status = co_await admin_.GetStatus(endpoint);
     const TimePoint now = clock_.GetTime();
     if (status.ok()) {
-      if (status->leader_id() != member.status.leader_id()) member.leader_change_time = now;
+      if (status->leader_id() != member.status.leader_id()) {
+        member.leader_change_time = now;
+        pacer_.RecordAnomaly(now, kMinLeaderAge);
+      }
       member.status = *status;
       member.round_trip.AddSample(now - start_time, now);
       member.is_caught_up = status->header().revision() >= expected_revision;
@@ -70,7 +74,8 @@ Task<> EtcdLeadership::PollMember(std::string endpoint, Member& member) {
       if (log_.IsAppending()) log_.GetClient().PreferEndpoint(endpoint);
     }
     expected_revision = latest_revision_;
-    co_await SleepFor(clock_, kPollInterval / 2 + Duration(random_() % kPollInterval.count()));
+    co_await pacer_.WaitForNextProbe(
+        clock_, now, kPollInterval / 2 + Duration(random_() % kPollInterval.count()));
   }
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "coordinator/log/probe_latency.h"
+#include "coordinator/log/probe_pacer.h"
 #include "etcd/etcd_admin.h"
 
 namespace waybill {
@@ -15,9 +16,10 @@ class EtcdLog;
 class EtcdLeadership {
  public:
   // log must not have been used yet, so that its first endpoint is the co-located member.
-  EtcdLeadership(Runtime& runtime, EtcdLog& log);
+  EtcdLeadership(Runtime& runtime, EtcdLog& log, ProbePacer& pacer);
 
   const std::string& GetOwnEndpoint() const { return own_endpoint_; }
+  ProbePacer& GetPacer() const { return pacer_; }
   // Fills the fields about etcd, except sync.
   void FillReport(proto::ControlHostReport& report) const;
   // Returns once the member reports that it is the leader. Several coordinators may call it at
@@ -45,6 +47,7 @@ class EtcdLeadership {
   Clock& clock_;
   std::mt19937_64& random_;
   EtcdLog& log_;
+  ProbePacer& pacer_;
   EtcdAdmin admin_;
   const std::string own_endpoint_;
   int64_t latest_revision_ = 0;  // The leader's.

@@ -77,7 +77,7 @@ Task<StatusOr<proto::RevokedKeysResponse>> RevocationRelay::HandleRequest(
 Task<> RevocationRelay::RunPolls() {
   // Nodes that lose their coordinator together must not all call the same voters.
   for (size_t next_index = runtime_.random();;) {
-    co_await SleepFor(runtime_.clock, kPollInterval);
+    co_await SleepUntilTick(runtime_.clock, kPollInterval);
     const Topology* const topology = router_.GetLastKnownTopology();
     if (topology == nullptr || check_keys_are_current_().ok()) continue;
     lease_.SetVoters(*topology);

@@ -162,14 +162,11 @@ Task<> Merger::RunMerges(MergeClass merge_class) {
     const bool should_merge = ShouldMerge(merge_class, excluded_parts);
     if (should_merge) inputs = PlanMerge(merge_class, std::move(excluded_parts));
     if (inputs.empty()) {
-      // Aligned, so that the loops share one wake-up.
-      const TimePoint now = clock.GetTime();
-      const Duration phase = now.time_since_epoch() + 1ms * context_.node_id * 7;
       const bool has_waiting_parts =
           merge_class == MergeClass::kInsert && !state_.GetIndex().GetInsertParts().empty();
       const Duration interval =
           should_merge || has_waiting_parts ? kPlanInterval : kStandbyPlanInterval;
-      co_await SleepUntil(clock, now + interval - phase % interval);
+      co_await SleepUntilTick(clock, interval);
       continue;
     }
     const uint64_t byte_count = SumPartBytes(inputs);

@@ -55,9 +55,9 @@ std::vector<ShardState*> CoordinatorSession::ListSyncableShards() const {
 
 Task<> CoordinatorSession::RunPeriodicSyncs() {
   while (true) {
-    const TimePoint start_time = context_.GetTime();
+    const TimePoint next_time = context_.runtime.clock.GetNextTick(kSyncInterval);
     co_await SyncShards(proto::SYNC_MODE_PERIODIC, 0);
-    if (last_error_.ok()) co_await SleepUntil(context_.runtime.clock, start_time + kSyncInterval);
+    if (last_error_.ok()) co_await SleepUntil(context_.runtime.clock, next_time);
   }
 }
 

@@ -11,7 +11,7 @@ namespace waybill {
 namespace {
 
 // With the probe timeouts, it bounds how late a replica notices that its writer has stopped.
-constexpr Duration kHeartbeatInterval = 100ms;
+constexpr Duration kHeartbeatInterval = kTickInterval;
 constexpr Duration kMinHeartbeatInterval = 2ms;
 // A replica that no coordinator has confirmed for this long starts to rely on agreements.
 constexpr Duration kMaxConfirmationAge = 400ms;
@@ -338,6 +338,7 @@ Task<> PeerGroup::RunHeartbeats() {
   Clock& clock = context_.runtime.clock;
   while (!state_.IsRetired()) {
     const TimePoint start_time = clock.GetTime();
+    const TimePoint next_tick = clock.GetNextTick();
     const bool was_caught_up = state_.IsCaughtUp();
     const bool needs_agreement = std::exchange(is_agreement_requested_, false) ||
                                  NeedsSeededWitness() ||
@@ -350,10 +351,12 @@ Task<> PeerGroup::RunHeartbeats() {
     if (needs_agreement) {
       co_await SleepUntil(clock, start_time + (is_agreed ? 1 : 10) * kMinHeartbeatInterval);
     }
-    TimePoint next_time = start_time + kHeartbeatInterval;
+    TimePoint next_time = next_tick;
     for (const Peer* peer : peers_) {
       const TimePoint silence_time = peer->message_time + kHeartbeatInterval;
-      if (silence_time > start_time) next_time = std::min(next_time, silence_time);
+      if (silence_time > start_time && ShouldMonitor(*peer)) {
+        next_time = std::min(next_time, silence_time);
+      }
     }
     co_await heartbeat_changed_.WaitUntil(clock, next_time,
                                           [this] { return is_agreement_requested_; });
@@ -369,10 +372,18 @@ bool PeerGroup::NeedsSeededWitness() const {
          });
 }
 
+// One end of each link sends the heartbeats: the one that would have to take over.
+bool PeerGroup::ShouldMonitor(const Peer& peer) const {
+  const NodeId writer = state_.GetManifest().GetHead().GetCreator();
+  return peer.node_id == writer || (context_.node_id != writer && context_.node_id > peer.node_id);
+}
+
 PeerList PeerGroup::ListSilentPeers() const {
   PeerList peers;
   for (Peer* peer : peers_) {
-    if (peer->message_time + kHeartbeatInterval <= context_.GetTime() || !IsReachable(*peer)) {
+    // The reply to the last tick's heartbeat must not count, nor must a late one of the peer.
+    const Duration max_silence = kHeartbeatInterval * (ShouldMonitor(*peer) ? 1 : 6) / 4;
+    if (peer->message_time + max_silence <= context_.GetTime() || !IsReachable(*peer)) {
       peers.push_back(peer);
     }
   }

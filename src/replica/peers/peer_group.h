@@ -171,7 +171,8 @@ class PeerGroup {
   Task<> RunHeartbeats();
   // Whether this replica is a complete seed of which no current run of a peer has heard so.
   bool NeedsSeededWitness() const;
-  // The peers that have sent nothing for a heartbeat interval, or count as unreachable.
+  bool ShouldMonitor(const Peer& peer) const;
+  // The peers that are due for a heartbeat, or count as unreachable.
   PeerList ListSilentPeers() const;
   // Returns whether every peer agreed with this replica on the membership and the version.
   Task<bool> RunHeartbeatRound(PeerList recipients);

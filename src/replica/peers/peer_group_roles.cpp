@@ -13,7 +13,6 @@ constexpr Duration kReturnTimeout = 300ms;
 constexpr Duration kDegradationDuration = 2s;
 // A rack that has just returned may fail again, and its caches are cold.
 constexpr Duration kReclaimDelay = 30s;
-constexpr Duration kStandingCheckInterval = 250ms;
 
 }  // namespace
 
@@ -131,7 +130,8 @@ Task<> PeerGroup::RunAnnouncements() {
     if (std::exchange(announced, standing_) != standing_) {
       co_await RunHeartbeatRound(GetPeers());
     } else {
-      co_await standing_changed_.WaitUntil(context_.runtime.clock, now + kStandingCheckInterval);
+      co_await standing_changed_.WaitUntil(context_.runtime.clock,
+                                           context_.runtime.clock.GetNextTick());
     }
   }
 }

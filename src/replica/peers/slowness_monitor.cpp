@@ -10,8 +10,6 @@
 namespace waybill {
 namespace {
 
-// The mean of a random length. A fixed one could keep its phase within a CPU quota's period.
-constexpr Duration kInterval = 100ms;
 // Below these, a slow stage adds less than half to the p99 of an acknowledgement. A commit needs
 // only two of three syncs, so a disk may be slower. A busy host delays any process by a few ms.
 constexpr auto kStageMargins = std::to_array<Duration>({5ms, 20ms, 12ms});
@@ -20,7 +18,7 @@ constexpr auto kStageNames = std::to_array<std::string_view>({"network", "disk",
 constexpr Duration kSevereRoundTrip = 25ms;
 // Makes a loss of 1%, from which on retransmission timeouts set the p99, count as 10 ms.
 constexpr Duration kLossPenalty = 1s;
-constexpr uint64_t kMinLossMessageCount = 64;
+constexpr uint64_t kMinLossMessageCount = 128;
 
 uint64_t ToMicroseconds(TimePoint time) { return time.time_since_epoch() / 1us; }
 
@@ -105,11 +103,13 @@ void SlownessMonitor::FillReport(proto::HealthReport& report) const {
 
 Task<> SlownessMonitor::RunIntervals(const LatencyHistogram& sync_latencies,
                                      std::function<LossCounts()> count_losses) {
-  for (bool was_slow = false;;) {
+  for (bool was_slow = false, is_idle = true;;) {
     const LatencyHistogram earlier_syncs = sync_latencies;
     const LossCounts earlier_losses = count_losses();
-    const TimePoint deadline =
-        runtime_.clock.GetTime() + kInterval / 2 + Duration(runtime_.random() % kInterval.count());
+    // A fixed length could keep its phase within the period of a CPU quota that writes exhaust.
+    const TimePoint deadline = is_idle ? runtime_.clock.GetNextTick()
+                                       : runtime_.clock.GetTime() + kTickInterval / 2 +
+                                             Duration(runtime_.random() % kTickInterval.count());
     co_await SleepUntil(runtime_.clock, deadline);
     const TimePoint now = runtime_.clock.GetTime();
 
@@ -119,6 +119,7 @@ Task<> SlownessMonitor::RunIntervals(const LatencyHistogram& sync_latencies,
     syncs_.AddSamples(std::chrono::duration_cast<Duration>(sync_latencies.sum - earlier_syncs.sum),
                       sync_latencies.GetCount() - earlier_syncs.GetCount());
     syncs_.FinishInterval(now);
+    is_idle = !syncs_.GetRecentLatency();
     const LossCounts losses = count_losses();
     loss_penalties_.AddSamples(kLossPenalty * (losses.loss_count - earlier_losses.loss_count),
                                losses.message_count - earlier_losses.message_count);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/log.h"
-#include "manifest/crowded_host.h"
 #include "storage/directory_probe.h"
 
 namespace waybill {
@@ -18,11 +17,6 @@ constexpr size_t kMaxVerifications = 8;
 constexpr int kMaxReportedFindings = 100;
 // A verification is idle for this multiple of its read time, so that it slows down on a busy disk.
 constexpr int kIdleTimeFactor = 3;
-// While they take writes, the nodes of a crowded host together verify at this multiple of the rate
-// of one node. A smaller part is charged kMinChargedBytes, since it costs requests, not bandwidth.
-constexpr int64_t kHostRateFactor = 3;
-constexpr uint64_t kMinChargedBytes = 128 * kKiB;
-constexpr Duration kIdleShardDelay = 1s;
 constexpr Duration kFreshnessTimeout = 5s;
 constexpr Duration kHealPollInterval = 100ms;
 // How long healing may make no progress: with parts in transit, and with only unavailable ones.
@@ -394,7 +388,7 @@ Task<Status> Scrubber::WaitUntilHealed(LogIndex version, proto::VerifyResponse& 
 // writes need them.
 Task<> Scrubber::RunVerificationChecks() {
   const uint64_t bytes_per_second = context_.options.scrub.verify_bytes_per_second;
-  while (true) {
+  for (TimePoint period_end_time = TimePoint::min();;) {
     const std::vector jobs(verifications_.begin(), verifications_.end());
     const auto oldest_job =
         std::ranges::find_if(jobs, [](const auto& job) { return !job->unchecked_parts.empty(); });
@@ -406,7 +400,16 @@ Task<> Scrubber::RunVerificationChecks() {
     const LivePart* const part = state_.GetIndex().FindPart(id);
     const bool is_stored = part != nullptr && part->stored != nullptr;
     const uint64_t byte_count = is_stored ? part->entry.part.byte_count : 0;
-    if (is_stored) co_await SleepFor(context_.runtime.clock, DrawSharedDiskDelay(byte_count));
+    // Each read starts at a random time within its share of the rate, because all nodes start
+    // together, have parts of the same sizes, and may share a disk.
+    const Duration period = ComputeReadTime(byte_count, bytes_per_second);
+    const TimePoint period_start_time = std::max(period_end_time, context_.GetTime() - period);
+    period_end_time = period_start_time + period;
+    if (is_stored) {
+      co_await SleepUntil(
+          context_.runtime.clock,
+          period_start_time + period * int64_t(context_.runtime.random() % 100) / 100);
+    }
     const TimePoint start_time = context_.GetTime();
     verified_part_id_ = id;
     read_start_time_ = start_time;
@@ -422,26 +425,8 @@ Task<> Scrubber::RunVerificationChecks() {
     }
     unchecked_parts_changed_.NotifyAll();
     if (!is_stored || is_damaged.value_or(false)) continue;
-    co_await SleepUntil(
-        context_.runtime.clock,
-        start_time + std::max((1 + kIdleTimeFactor) * (context_.GetTime() - start_time),
-                              ComputeReadTime(byte_count, bytes_per_second)));
+    co_await SleepFor(context_.runtime.clock, kIdleTimeFactor * (context_.GetTime() - start_time));
   }
-}
-
-// The delay is random and precedes the read, because all nodes start together, and have parts of
-// the same sizes.
-Duration Scrubber::DrawSharedDiskDelay(uint64_t byte_count) {
-  const int64_t node_count = CountNodesOnSameHost(*context_.topology, context_.node_id);
-  const auto& insert_parts = state_.GetIndex().GetInsertParts();
-  if (node_count <= kMaxUncrowdedNodeCount || insert_parts.empty() ||
-      insert_parts.rbegin()->second->listed_time < context_.GetTime() - kIdleShardDelay) {
-    return {};
-  }
-  const Duration mean_delay = ComputeReadTime(std::max(byte_count, kMinChargedBytes),
-                                              context_.options.scrub.verify_bytes_per_second) *
-                              node_count / kHostRateFactor;
-  return mean_delay * int64_t(context_.runtime.random() % 200) / 100;
 }
 
 Task<> Scrubber::RunScrub() {

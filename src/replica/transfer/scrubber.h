@@ -72,7 +72,6 @@ class Scrubber {
   Task<> RunSuspectChecks();
   Task<> RunUnreadableChecks();
   Task<> RunVerificationChecks();
-  Duration DrawSharedDiskDelay(uint64_t byte_count);
   Task<> RunScrub();
   Task<> RunDirectoryChecks();
 

@@ -28,7 +28,7 @@ Task<> WriteMonitor::RunChecks() {
   };
   while (true) {
     const std::optional<TimePoint> oldest_time = get_oldest_time();
-    co_await SleepFor(context_.runtime.clock, kCheckInterval);
+    co_await SleepUntilTick(context_.runtime.clock, kCheckInterval);
     const bool is_pending = oldest_time && oldest_time == get_oldest_time();
     const bool has_failed = std::exchange(has_failed_, false);
     const bool has_succeeded = std::exchange(has_succeeded_, false);

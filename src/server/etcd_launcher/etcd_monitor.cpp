@@ -85,7 +85,7 @@ Task<> EtcdMonitor::FollowEndpoints() {
       member.poll.Spawn(PollMember(endpoint, member));
       member.poll.Spawn(PollPeerLinks(endpoint, member));
     }
-    co_await SleepFor(runtime_.clock, kRetryDelay);
+    co_await SleepUntilTick(runtime_.clock);
   }
 }
 
@@ -182,12 +182,15 @@ Task<StatusOr<proto::CheckEtcdMembersResponse>> EtcdMonitor::CheckMembers(
 Task<> EtcdMonitor::PollPeerLinks(std::string endpoint, Member& member) {
   const auto client = CreateClient(runtime_, endpoint, tls_);
   for (TimePoint sample_time = TimePoint::min(); client.ok();) {
-    co_await SleepFor(runtime_.clock, kLinkRetryDelay);
+    co_await SleepUntilTick(runtime_.clock, kLinkRetryDelay);
+    // A status shows the appender's samples, and each one costs etcd 6 ms of CPU time.
+    const Duration interval =
+        kLinkPollInterval * (log_.IsAppending() ? 1 : ProbePacer::kSparseFactor);
     const bool is_confirmed = std::ranges::all_of(members_, [&](const auto& entry) {
       return entry.second.is_up != true || IsConnected(member, entry.second);
     });
     if (is_confirmed && sample_time >= requested_link_time_ &&
-        runtime_.clock.GetTime() < sample_time + kLinkPollInterval) {
+        runtime_.clock.GetTime() < sample_time + interval) {
       continue;
     }
     sample_time = runtime_.clock.GetTime();
@@ -228,8 +231,9 @@ Task<> EtcdMonitor::PollSyncLatency() {
       sync_latency_.AddSample(std::chrono::round<Duration>(mean), runtime_.clock.GetTime());
     }
     previous = totals.value_or(previous);
-    co_await SleepFor(runtime_.clock,
-                      ProbeLatency::kMaxIntervalsPerSample * ProbeLatency::kInterval);
+    co_await leadership_.GetPacer().WaitForNextProbe(
+        runtime_.clock, runtime_.clock.GetTime(),
+        ProbeLatency::kMaxIntervalsPerSample * ProbeLatency::kInterval);
   }
 }
 

@@ -33,6 +33,8 @@ class RecoveryFixture : public testing::TestWithParam<uint64_t> {
   StatusOr<RecoverResult> Recover() { return world_.RunTask(StartRecovery(MakeRecoverOptions())); }
 
   void StopLoad();
+  // After a rollback of the log, the last token may name an index that no record has yet.
+  void ForgetToken() { token_index_ = 0; }
   // Returns whether the new events were acknowledged.
   Task<bool> WriteEvents(Server& gateway);
   StatusOr<uint64_t> CountEvents(Server& gateway, proto::Consistency consistency);

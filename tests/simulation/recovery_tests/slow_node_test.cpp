@@ -109,6 +109,15 @@ TEST_F(WriterRoleTest, ASharedSlowdownMovesNoRole) {
   }
 }
 
+// Unlike a quota, a crowded processor stalls each process at other times.
+TEST_F(WriterRoleTest, IndependentStallsOfAllNodesMoveNoRole) {
+  StartLoad(10ms, 2);
+  for (int index = 0; index < 3; ++index) {
+    GetReplica(index).process.StartRandomPauses(/*mean_interval=*/100ms, {40ms, 60ms});
+  }
+  ExpectStableRoles(2min);
+}
+
 using SlowNodeBesideDownPeerTest = testing::TestWithParam<SlownessKind>;
 
 TEST_P(SlowNodeBesideDownPeerTest, GivesUpTheWriterRole) {

@@ -49,6 +49,7 @@ class UndecidedPartsTest : public RecoveryFixture {
     }
     CountLostInserts(last_index);
     log_store_.RestoreContents(copies.at(last_index));
+    ForgetToken();
   }
 
   std::vector<proto::LogEvidence> CollectEvidence(const proto::LogEvidenceRequest& request) {

@@ -22,7 +22,7 @@ struct EventOwner {
   bool is_halted = false;
   bool is_running_job = false;
   MachineCosts costs;
-  Duration busy_end_time{};  // Of the event loop.
+  Duration busy_end_time{};    // Of the event loop.
   Duration event_loop_time{};  // The total that it has been charged.
 };
 
@@ -50,7 +50,7 @@ class Scheduler {
 
   // An event with an owner is held while that owner is paused, and dropped if it crashes.
   EventId ScheduleAt(Duration time, Callback callback, EventOwner* owner = nullptr,
- EventKind kind = EventKind::kOrdinary);
+                     EventKind kind = EventKind::kOrdinary);
   EventId ScheduleAfter(Duration delay, Callback callback, EventOwner* owner = nullptr) {
     return ScheduleAt(elapsed_time_ + delay, std::move(callback), owner);
   }

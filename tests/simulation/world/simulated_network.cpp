@@ -164,7 +164,8 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
 
   void ChargeSocketCall(const Endpoint& endpoint, size_t byte_count) {
     EventOwner& owner = endpoint.host->owner_;
-    scheduler_.ChargeEventLoop(owner, owner.costs.socket_call + int64_t(byte_count) * owner.costs.socket_byte);
+    scheduler_.ChargeEventLoop(
+        owner, owner.costs.socket_call + int64_t(byte_count) * owner.costs.socket_byte);
   }
 
   void Write(Endpoint& endpoint) {

@@ -112,8 +112,8 @@ TimerId SimulatedProcess::StartTimer(TimePoint deadline, Callback callback) {
   // Rounded up, so that no timer is early, and limited, so that the TimerId cannot overflow.
   const Duration time(int64_t(std::min<__int128>((uptime_ns * kMillion + rate_ppm - 1) / rate_ppm,
                                                  (TimePoint::max() - clock_origin_).count() / 2)));
-  const EventId id =
-      scheduler_.ScheduleAt(time + stopped_duration_, std::move(callback), &owner_, EventKind::kTimer);
+  const EventId id = scheduler_.ScheduleAt(time + stopped_duration_, std::move(callback), &owner_,
+                                           EventKind::kTimer);
   return {clock_origin_ + (id.time - stopped_duration_), id.sequence};
 }
 
@@ -131,8 +131,9 @@ void SimulatedProcess::SubmitJob(Lane lane, Callback work, Callback on_done) {
     owner_.is_running_job = false;
     const uint64_t operation_count =
         disk_.GetSyncCount() - initial_sync_count + disk_.GetReadCount() - initial_read_count;
-    Duration delay = DrawJobDelay(lane) +
-                     ChargeJob(operation_count, disk_.GetTransferredByteCount() - initial_byte_count);
+    Duration delay =
+        DrawJobDelay(lane) +
+        ChargeJob(operation_count, disk_.GetTransferredByteCount() - initial_byte_count);
     for (uint64_t index = initial_sync_count; index < disk_.GetSyncCount(); ++index) {
       delay +=
           scheduler_.GetRandom().DrawDuration(worker_options_.sync_delay) + slowness_.sync_delay;

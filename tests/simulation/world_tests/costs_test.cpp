@@ -58,7 +58,9 @@ TEST_F(MachineCostsTest, SyncsAndBytesQueueForTheDisk) {
   process_.SetCosts({.worker_core_count = 2, .disk_operation = 10ms, .disk_byte = 1ms});
   ASSERT_EQ(process_.GetDisk().CreateDirectories("/data"), OkStatus());
   const auto file = process_.GetDisk().OpenFile("/data/file", OpenMode::kWrite).value();
-  const auto write = [&file] { EXPECT_TRUE(file->WriteAt(0, "abc").ok() && file->SyncData().ok()); };
+  const auto write = [&file] {
+    EXPECT_TRUE(file->WriteAt(0, "abc").ok() && file->SyncData().ok());
+  };
   for (int count = 0; count < 2; ++count) {
     runtime_.workers.SubmitJob(Lane::kSync, write, MakeRecorder());
   }

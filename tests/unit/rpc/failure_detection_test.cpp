@@ -111,6 +111,56 @@ TEST_F(FailureDetectionTest, OnlySeveralSlowServersExtendTheTimeoutOfAnother) {
   EXPECT_EQ(CallDuringPause(400ms), StatusCode::kOk);
 }
 
+TEST_F(FailureDetectionTest, SlowHandlerGetsFewerProbesThanCalls) {
+  const auto count_events_of_calls = [&](Duration handler_delay) {
+    const uint64_t initial_count = world_.GetEventCount();
+    for (int index = 0; index < 20; ++index) {
+      EXPECT_EQ(RunForCode(CallEcho("", handler_delay)), StatusCode::kOk);
+    }
+    return world_.GetEventCount() - initial_count;
+  };
+  const uint64_t unprobed_count = count_events_of_calls(1ms);
+  count_events_of_calls(300ms);
+  // A probe causes about as many events as a call, and a fixed delay would send five for each.
+  EXPECT_LT(count_events_of_calls(300ms), 2 * unprobed_count);
+}
+
+TEST_F(FailureDetectionTest, OneSlowReplyDelaysNoDetection) {
+  EXPECT_EQ(RunForCode(CallEcho("", 2s)), StatusCode::kOk);
+  EXPECT_EQ(CallDuringPause(kDetectionTime + 5ms), StatusCode::kUnavailable);
+}
+
+TEST_F(FailureDetectionTest, ProbesOfUnreachablePeersDoNotGrowWithTheirCount) {
+  const auto count_events_of_peers = [&](int peer_count) {
+    RpcClient client(client_process_.GetRuntime());
+    for (int index = 0; index < peer_count; ++index) client.Preconnect(fmt::format("a:{}", index));
+    world_.RunFor(10s);
+    return CountEventsDuring(40s);
+  };
+  EXPECT_LT(count_events_of_peers(160), 2 * count_events_of_peers(6));
+}
+
+TEST_F(FailureDetectionTest, CalledPeerIsFoundSoonBesideManyUnreachableOnes) {
+  for (int index = 0; index < 160; ++index) client_.Preconnect(fmt::format("a:{}", index));
+  server_.reset();
+  world_.RunFor(20s);
+  StartServer();
+  std::ignore = CallEcho();
+  EXPECT_TRUE(WaitUntilReachable(210ms));
+}
+
+TEST_F(FailureDetectionTest, OnlyAnUnusedConnectionIsClosed) {
+  client_.CloseUnusedConnections();
+  EXPECT_FALSE(client_.Preconnect(kAddress));
+  const auto& reply = SpawnCall(CallEcho("", 2min));
+  world_.RunFor(90s);
+  client_.CloseUnusedConnections();
+  world_.RunFor(40s);
+  EXPECT_EQ(reply.value().status(), OkStatus());
+  client_.CloseUnusedConnections();
+  EXPECT_TRUE(client_.Preconnect(kAddress));
+}
+
 TEST_F(FailureDetectionTest, AbandonedCallsDetectASilentServer) {
   server_process_.Pause();
   for (Duration time{}; time <= kDetectionTime; time += 10ms) {

@@ -1,0 +1,60 @@
+# Idle work and probes
+
+All figures are from one 32-vCPU virtual machine that also ran compilers, at a load average of 35 to 60. Counts are
+dependable. CPU times are from `/proc/PID/task/*/schedstat`, and vary by about a tenth.
+
+## Problem
+
+An idle 48 x 3 took 1.5 to 1.6 cores here. Almost all of it was wake-ups: a node had 103 a second, at 55 us each, and no
+function of Waybill had 1% of the profile. The floor for a node is one timer and one reply for each heartbeat that a
+promise needs: 5 syncs a second for `bounded` reads, and 10 heartbeats on each link for a takeover.
+
+| a node's wake-ups a second | before | change |
+|---|---|---|
+| Periodic loops, each with its own phase | about 45 | They share ticks of 100 ms. Each process has a random phase. |
+| The RPC timer, 50 ms after each call that had long ended | about 20 | The last reply cancels it, and an idle loop re-arms its timerfd. |
+| Heartbeats | 20 messages, and 10 timers that found a recent one | Only the end that would take over sends them, on its tick. |
+| all, measured | 103 | 50 |
+
+etcd took 0.38 to 0.40 cores, of which 0.12 remained with the coordinators stopped: its 10 ms heartbeats. One request for
+its metrics costs 6 ms, and there were 15 a second.
+
+| requests to etcd a second | before | after | change |
+|---|---|---|---|
+| Log reads of the standbys | 80 | 20 | Every 100 ms. A takeover reads the rest first anyway. |
+| Status | 100 | 20 to 45 | `ProbePacer` |
+| Metrics | 15 | about 4 | `ProbePacer`, and a standby samples the links every 10 s. |
+
+`ProbePacer` measures the control hosts at a fifth of the rate until the appends become slower or a packet is lost. The
+standbys still call the appender every 10 ms, because that is how they detect its failure.
+
+## Probes
+
+- A peer whose replies take longer than the probe delay is probed after twice their mean, up to 400 ms. Before, each slow
+  call cost a probe for every 50 ms. A peer with a mean below 50 ms is detected as before.
+- Each probe of any peer also probed the appender. Now only 50 ms of its own silence do.
+- Unreachable peers share 30 probes a second, unless they are called. With a rack of 48 down, a gateway made 270 connection
+  attempts a second, by calculation.
+- The check for isolation calls at most twelve shards, and a connection without TLS is closed after a minute without a call.
+
+## Failures and options
+
+| option | result |
+|---|---|
+| Dense probes above a fixed latency of 15 ms | **Failed:** on this machine they were dense all the time, and etcd took 0.42 cores. The trigger is now relative, and only the appends count. |
+| The probe delay follows every reply | **Failed:** a starved peer got too few probes to extend the probe timeout, and `StarvationTest` failed in 3 of 20 seeds, against none. After a late probe reply the delay now stays short: none of 20. |
+| A timeout on each `epoll_pwait2` | Not kept: `transport.md` measured 1.5% more CPU time under load. |
+| Heartbeats once a second on an idle shard | Rejected on paper: the first write after a writer's pause would wait 350 ms instead of 175. It would save about 15 wake-ups a second. |
+| etcd's heartbeat at 20 ms | Rejected on paper: it saves 0.05 cores, but a follower would tolerate a 60 ms stall of the leader instead of 80. |
+| Heartbeats of all nodes on one wall-clock tick | Rejected on paper: 5 idle appends a second instead of 20, but the appender would stall for milliseconds under load. |
+
+## A slowdown that all nodes share
+
+A node compared its low estimate with its peers' median. When each process stalls at other times, three bad intervals in a
+row are common, while the peers' medians stay low. Peers now report their upper quartile, and a loss rate needs twice the
+messages. Simulated, in twelve seeds:
+
+| all three replicas have | seeds with a false verdict: before | after |
+|---|---|---|
+| Independent stalls, for half of the time | 9 | 0 |
+| The same delay, loss, bandwidth, disk or CPU quota | 3 | 0 |
