@@ -107,3 +107,4 @@ waybill_add_mutation(last_segment_wins replica write/row_batch.cpp
   "GetArrivalPosition(left) > GetArrivalPosition(right)")
 waybill_add_mutation(assumed_group_outcome coordinator request_handler.cpp
   "result.set_outcome(outcomes[index]);" "result.set_outcome(proto::COMMIT_OUTCOME_COMMITTED);")
+waybill_add_mutation(kept_recent_rows replica state/recent_rows.cpp "if (!chunk.is_removed) {" "{")

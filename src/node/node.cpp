@@ -16,7 +16,7 @@
 #include "node/node_metrics.h"
 #include "node/segment_skip.h"
 #include "node/undecided_parts.h"
-#include "query/query_service.h"
+#include "query/local_lookups.h"
 #include "recovery/part_reinsertion.h"
 #include "recovery/shard_restore.h"
 #include "recovery/survey_service.h"
@@ -245,8 +245,8 @@ class Node::Implementation {
                                      {"cluster", fmt::format("{:016x}", topology.GetClusterId())},
                                      {"incarnation", fmt::format("{:#x}", incarnation_)}});
     server_.SetIdentity(topology.GetClusterId(), node_id_);
-    router_.SetLocalNodeId(node_id_);
     relay_.SetNodeId(node_id_);
+    router_.SetLocalNode(node_id_, std::bind_front(&LocalLookups::CallTimeline, &local_lookups_));
     SetTopology(std::move(message));
 
     if (!directory_->GetIdentity()) {
@@ -463,6 +463,7 @@ class Node::Implementation {
   WriteRouter restore_writer_;
   QueryService queries_;
   ChangeService changes_;
+  LocalLookups local_lookups_{runtime_.clock, queries_};
   RepairService repair_;
   BackupService backups_;
   TopologyKeeper keeper_;

@@ -149,6 +149,13 @@ Status CheckResultSize(size_t byte_count, ReadContext& context) {
 }
 
 Status CollectRows(ShipmentLookup& lookup, ReadContext& context, TimelineCollector& collector) {
+  lookup.recent_rows.VisitRows([&](const StampedRow& row) {
+    if (row.GetShipmentId() == lookup.shipment_id) collector.OfferRow(row);
+    return context.ChargeRow(row.GetBytes().size());
+  });
+  if (context.IsExhausted()) return MakeWouldBlockError();
+  RETURN_IF_ERROR(CheckResultSize(collector.GetByteCount(), context));
+
   // In this order the collector fills early, and its time range then excludes the other parts.
   std::ranges::sort(lookup.parts, [&](const VisiblePart& left, const VisiblePart& right) {
     const TimeRange left_times = left.part->GetInfo().time_range;

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "part/part.h"
+#include "part/stamped_row_list.h"
 #include "proto/node.pb.h"
 #include "query/read_context.h"
 #include "query/scan_order.h"
@@ -24,6 +24,7 @@ struct ShipmentLookup {
   std::optional<TimelinePosition> after;  // Exclusive, in the direction of the lookup.
   std::vector<VisiblePart> parts;         // Execution reorders them.
   CursorTies after_ties;
+  StampedRowList recent_rows;  // The rows with hash of the parts that parts omits.
 };
 
 // Returns the first rows of the lookup, at most limit of them.

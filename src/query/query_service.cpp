@@ -170,7 +170,8 @@ Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(proto::Time
 
   const HashRange hash_range{lookup.hash, lookup.hash};
   CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(hash_range, request.options()));
-  CO_ASSIGN_OR_RETURN(lookup.parts, snapshots_.SelectShipmentParts(lookup.hash, lookup.time_range));
+  CO_ASSIGN_OR_RETURN(lookup.parts, snapshots_.SelectShipmentParts(lookup.hash, lookup.time_range,
+                                                                   &lookup.recent_rows));
   CO_ASSIGN_OR_RETURN(const LogIndex version, snapshots_.GetManifestVersion(hash_range));
   const TimePoint start_time = runtime_.clock.GetTime();
   const bool has_part_files = HasPartFiles(lookup);
@@ -204,8 +205,8 @@ Task<StatusOr<proto::LatestResponse>> QueryService::HandleLatest(proto::LatestRe
   for (size_t part_count = 0;
        selected_count < lookups.size() && part_count < kMaxLatestPartCount;) {
     ShipmentLookup& lookup = lookups[selected_count++];
-    CO_ASSIGN_OR_RETURN(lookup.parts,
-                        snapshots_.SelectShipmentParts(lookup.hash, lookup.time_range));
+    CO_ASSIGN_OR_RETURN(lookup.parts, snapshots_.SelectShipmentParts(lookup.hash, lookup.time_range,
+                                                                     &lookup.recent_rows));
     part_count += std::max(lookup.parts.size(), kMinSelectionCost);
   }
   lookups.resize(selected_count);
@@ -225,9 +226,10 @@ Status QueryService::SelectQueryParts(const proto::Filter& filter, QueryInput& i
     if (hashes.empty()) return OkStatus();
     input.hash_range = {hashes.front(), hashes.back()};
   }
-  ASSIGN_OR_RETURN(input.parts, hashes.size() == 1
-                                    ? snapshots_.SelectShipmentParts(hashes[0], input.time_range)
-                                    : snapshots_.SelectParts(input.hash_range, input.time_range));
+  ASSIGN_OR_RETURN(input.parts,
+                   hashes.size() == 1
+                       ? snapshots_.SelectShipmentParts(hashes[0], input.time_range, nullptr)
+                       : snapshots_.SelectParts(input.hash_range, input.time_range));
   return OkStatus();
 }
 

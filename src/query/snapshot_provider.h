@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "part/part.h"
+#include "part/stamped_row_list.h"
 #include "proto/node.pb.h"
 #include "runtime/task.h"
 
@@ -25,9 +25,11 @@ class SnapshotProvider {
   // that are erasures. The caller must apply VisiblePart::erasures.
   virtual StatusOr<std::vector<VisiblePart>> SelectParts(HashRange hash_range,
                                                          TimeRange& time_range) = 0;
-  // As SelectParts, but may omit parts that have no row with this shipment hash.
+  // As SelectParts, but may omit parts that have no row with this shipment hash. If recent_rows is
+  // set, it may also omit others, and add their rows with that hash and time_range to recent_rows.
   virtual StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash,
-                                                                 TimeRange& time_range) = 0;
+                                                                 TimeRange& time_range,
+                                                                 StampedRowList* recent_rows) = 0;
 
   // The version that a selection within hash_range would see now.
   virtual StatusOr<LogIndex> GetManifestVersion(HashRange hash_range) const = 0;

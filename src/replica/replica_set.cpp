@@ -175,10 +175,18 @@ StatusOr<std::vector<VisiblePart>> ReplicaSet::SelectParts(HashRange hash_range,
 }
 
 StatusOr<std::vector<VisiblePart>> ReplicaSet::SelectShipmentParts(uint64_t hash,
-                                                                   TimeRange& time_range) {
+                                                                   TimeRange& time_range,
+                                                                   StampedRowList* recent_rows) {
   ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica({hash, hash}));
   time_range = time_range.Intersect(replica->GetVisibleTimes());
-  return replica->PinParts(replica->GetSearchIndex().SelectByShipment(hash, time_range),
+  ShardState& state = replica->GetState();
+  // Only a VisiblePart applies erasures. PinParts reports the error.
+  if (const auto erasures = state.GetErasures({hash, hash});
+      !erasures.ok() || (*erasures != nullptr && (*erasures)->MayCover({hash, hash}, {}))) {
+    recent_rows = nullptr;
+  }
+  return replica->PinParts(replica->GetSearchIndex().SelectByShipment(
+                               hash, time_range, state.GetHashRange(), recent_rows),
                            {hash, hash}, time_range);
 }
 

@@ -52,8 +52,8 @@ class ReplicaSet : public SnapshotProvider {
   Task<Status> WaitUntilFresh(HashRange hash_range, const proto::ReadOptions& options) override;
   StatusOr<std::vector<VisiblePart>> SelectParts(HashRange hash_range,
                                                  TimeRange& time_range) override;
-  StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash,
-                                                         TimeRange& time_range) override;
+  StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash, TimeRange& time_range,
+                                                         StampedRowList* recent_rows) override;
   StatusOr<LogIndex> GetManifestVersion(HashRange hash_range) const override;
   std::optional<int64_t> GetClusterTimeUs() const override {
     return session_ ? session_->GetClusterClock().GetHighestTimeUs() : std::nullopt;

@@ -2,12 +2,48 @@
 
 #include <algorithm>
 
+#include "manifest/lookup_slices.h"
+
 namespace waybill {
 
-RecipientList ReplicaReader::OrderReplicas(const Topology& topology, const proto::Shard& shard,
-                                           const ReadPolicy& policy) {
+StatusOr<const ReplicaReader::ShardReplicas*> ReplicaReader::FindShard(
+    const SharedTopology& topology, HashRange hash_range) {
+  if (shards_topology_ != topology) {
+    shards_topology_ = topology;
+    shards_.clear();
+    for (const proto::Shard& shard : topology->GetMessage().shards()) {
+      shards_.push_back({shard.id(), FromProto(shard.hash_range()),
+                         ListReplicas(*topology, shard, proto::REPLICA_STATE_ACTIVE),
+                         ListReplicas(*topology, shard, proto::REPLICA_STATE_LEAVING)});
+    }
+  }
+  const ShardReplicas& shard = shards_[topology->GetShardIndex(hash_range.first)];
+  if (hash_range.last <= shard.hash_range.last) return &shard;
+  return FindShardForRange(*topology, hash_range).status();
+}
+
+// Each replica then caches only its slice. A shipment that is read all the time is in every cache,
+// and could overload one replica.
+NodeId ReplicaReader::SelectPreferredNode(const ShardReplicas& shard, HashRange hash_range) {
+  if (std::ranges::count(shard.active, local_node_id_, &Recipient::node_id) > 0) {
+    return local_node_id_;
+  }
+  const uint64_t hash = hash_range.first;
+  if (hash != hash_range.last) return 0;
+  const auto tag = uint32_t(hash / recent_hashes_.size());
+  if (std::exchange(recent_hashes_[hash % recent_hashes_.size()], tag) == tag) return 0;
+  return shard.active[FindLookupSlice(shard.hash_range, shard.active.size(), hash)].node_id;
+}
+
+RecipientList ReplicaReader::OrderReplicas(const ShardReplicas& shard, HashRange hash_range,
+                                           const ReadPolicy& policy, TimePoint now) {
   RecipientList replicas;
-  AppendReachableReplicas(topology, shard, proto::REPLICA_STATE_ACTIVE, 0, rpc_, replicas);
+  const auto append_reachable = [&](const RecipientList& candidates) {
+    for (const Recipient& replica : candidates) {
+      if (rpc_.IsReachable(replica.address)) replicas.push_back(replica);
+    }
+  };
+  append_reachable(shard.active);
   if (policy.avoided_node_id != 0) {
     auto* const preferred_end = std::stable_partition(
         replicas.begin(), replicas.end(),
@@ -15,7 +51,6 @@ RecipientList ReplicaReader::OrderReplicas(const Topology& topology, const proto
     if (const size_t count = preferred_end - replicas.begin(); count > 0) {
       std::rotate(replicas.begin(), replicas.begin() + policy.affinity % count, preferred_end);
     }
-    const TimePoint now = runtime_.clock.GetTime();
     std::erase_if(timeout_expiry_times_, [now](const auto& entry) { return entry.second <= now; });
     // A costly query also times out on a healthy replica, so the latest timeout counts most.
     std::ranges::stable_sort(replicas.begin(), preferred_end, {}, [this](const Recipient& replica) {
@@ -25,36 +60,52 @@ RecipientList ReplicaReader::OrderReplicas(const Topology& topology, const proto
   } else if (!replicas.empty()) {
     // Rotating after the unreachable replicas are removed spreads their load evenly.
     std::ranges::rotate(replicas, replicas.begin() + runtime_.random() % replicas.size());
-    auto* const local = std::ranges::find(replicas, local_node_id_, &Recipient::node_id);
-    if (local != replicas.end()) std::swap(*local, replicas.front());
-    MoveSlowReplicasLast(replicas);
+    auto* const preferred =
+        std::ranges::find(replicas, SelectPreferredNode(shard, hash_range), &Recipient::node_id);
+    if (preferred != replicas.end()) std::swap(*preferred, replicas.front());
+    MoveSlowReplicasLast(replicas, now);
   }
   if (!stall_expiry_times_.empty()) {
-    const TimePoint now = runtime_.clock.GetTime();
     std::erase_if(stall_expiry_times_, [now](const auto& entry) { return entry.second <= now; });
     std::stable_partition(replicas.begin(), replicas.end(), [this](const Recipient& replica) {
       return !stall_expiry_times_.contains(replica.node_id);
     });
   }
-  AppendReachableReplicas(topology, shard, proto::REPLICA_STATE_LEAVING, 0, rpc_, replicas);
+  append_reachable(shard.leaving);
   return replicas;
 }
 
-void ReplicaReader::MoveSlowReplicasLast(RecipientList& replicas) {
-  const auto get_latency = [this](const Recipient& replica) { return GetMeanLatency(replica); };
-  const Duration lowest_latency = get_latency(std::ranges::min(replicas, {}, get_latency));
+void ReplicaReader::MoveSlowReplicasLast(RecipientList& replicas, TimePoint now) {
+  Range<Duration::rep> latencies = Range<Duration::rep>::MakeEmpty();
+  for (const Recipient& replica : replicas) latencies.Include(GetMeanLatency(replica, now).count());
+  const Duration lowest_latency(latencies.first);
+  // std::stable_partition allocates.
+  if (!IsClearlySlower(Duration(latencies.last), lowest_latency)) return;
   std::stable_partition(replicas.begin(), replicas.end(), [&](const Recipient& replica) {
-    return !IsClearlySlower(get_latency(replica), lowest_latency);
+    return !IsClearlySlower(GetMeanLatency(replica, now), lowest_latency);
   });
 }
 
-Duration ReplicaReader::GetMeanLatency(const Recipient& replica) {
-  return latencies_[replica.node_id].GetMean(runtime_.clock.GetTime()).value_or(Duration());
+void ReplicaReader::RecordLatency(NodeId node_id, const ReadPolicy& policy, TimePoint start_time,
+                                  bool is_answered) {
+  const TimePoint now = runtime_.clock.GetTime();
+  if (policy.should_hedge) {
+    LatencyEstimate& latency = latencies_[node_id];
+    is_answered ? latency.AddSample(start_time, now) : latency.AddLowerBound(start_time, now);
+  }
+  if (policy.avoided_node_id != 0 && !is_answered &&
+      now - start_time > policy.call_timeout * 3 / 4) {
+    timeout_expiry_times_[node_id] = now + kTimeoutPenalty;
+  }
 }
 
-Duration ReplicaReader::GetHedgeDelay(const Recipient& alternative) {
-  return std::max(latencies_[alternative.node_id].GetUpperBound(runtime_.clock.GetTime()),
-                  GetMeanLatency(alternative) + kHedgeDelay);
+Duration ReplicaReader::GetMeanLatency(const Recipient& replica, TimePoint now) {
+  return latencies_[replica.node_id].GetMean(now).value_or(Duration());
+}
+
+Duration ReplicaReader::GetHedgeDelay(const Recipient& alternative, TimePoint now) {
+  const Duration upper_bound = latencies_[alternative.node_id].GetUpperBound(now);
+  return std::max(upper_bound, GetMeanLatency(alternative, now) + kHedgeDelay);
 }
 
 void ReplicaReader::AddHedgeCredit() {

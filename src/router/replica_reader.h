@@ -1,7 +1,10 @@
 #pragma once
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
 
+#include <array>
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -26,6 +29,10 @@ inline constexpr ReadPolicy kPointReadPolicy{kLookupTimeout, true};
 inline constexpr ReadPolicy kScanPolicy{
     .call_timeout = kExportPageTimeout, .should_hedge = false, .stall_delay = 2s};
 
+// Replaces the RPC of a lookup on the node's own replica. It takes the request and the timeout.
+using LocalTimelineCall =
+    std::function<Task<StatusOr<proto::TimelineResponse>>(proto::TimelineRequest, Duration)>;
+
 // Gets the answer to one read from any replica of a shard, with failover, hedging and retries.
 class ReplicaReader {
  public:
@@ -48,7 +55,10 @@ class ReplicaReader {
   ReplicaReader(Runtime& runtime, RpcClient& rpc, TopologyWatcher& topology)
       : runtime_(runtime), rpc_(rpc), topology_(topology) {}
 
-  void SetLocalNodeId(NodeId node_id) { local_node_id_ = node_id; }
+  void SetLocalNode(NodeId node_id, LocalTimelineCall call_timeline) {
+    local_node_id_ = node_id;
+    call_local_timeline_ = std::move(call_timeline);
+  }
   NodeId GetLocalNodeId() const { return local_node_id_; }
 
   // Asks the shard that holds hash_range. An error is retryable unless the request is at fault. It
@@ -70,33 +80,44 @@ class ReplicaReader {
     TaskScope calls;
   };
 
-  template <typename Response>
-  Task<> RecordOutcome(Task<StatusOr<Response>> call, NodeId node_id, const Topology& topology,
-                       Round<Response>& round);
+  // What OrderReplicas needs of a shard, without the pointers of a Topology in between.
+  struct ShardReplicas {
+    ShardId shard_id;
+    HashRange hash_range;
+    RecipientList active;  // In assignment order, as are the leaving ones.
+    RecipientList leaving;
+  };
 
+  template <typename Request, typename Response>
+  Task<StatusOr<Response>> CallReplica(Method<Request, Response> method, const Recipient& replica,
+                                       const Request& request, Duration timeout);
   template <typename Response>
-  Task<StatusOr<Response>> MeasureCall(Task<StatusOr<Response>> call, LatencyEstimate& latency);
-
-  // Applies kTimeoutPenalty if call fails or is abandoned near the end of timeout.
-  template <typename Response>
-  Task<StatusOr<Response>> RecordTimeout(Task<StatusOr<Response>> call, NodeId node_id,
-                                         Duration timeout);
+  Task<> RecordOutcome(Task<StatusOr<Response>> call, NodeId node_id, const ReadPolicy& policy,
+                       const Topology& topology, Round<Response>& round);
+  // For a call that has ended or is abandoned. Applies kTimeoutPenalty near the end of its timeout.
+  void RecordLatency(NodeId node_id, const ReadPolicy& policy, TimePoint start_time,
+                     bool is_answered);
 
   // Keeps the estimate of the last replica current, so that no client waits for a trial of it.
   template <typename Request, typename Response>
   void ProbeSlowReplica(Method<Request, Response> method, const RecipientList& replicas,
-                        const Request& request);
+                        const Request& request, TimePoint now);
   template <typename Response>
   Task<> RecordProbe(Task<StatusOr<Response>> call, NodeId node_id);
 
-  // The local replica first, then the other active ones from a random one on, then slow ones, then
-  // stalled ones, then leaving ones, unless policy says otherwise.
-  RecipientList OrderReplicas(const Topology& topology, const proto::Shard& shard,
-                              const ReadPolicy& policy);
-  void MoveSlowReplicasLast(RecipientList& replicas);
+  // The result is valid until a call with another topology. Fails as FindShardForRange does.
+  StatusOr<const ShardReplicas*> FindShard(const SharedTopology& topology, HashRange hash_range);
+  // The local replica first, or else the one whose lookup slice has the shipment. Then the other
+  // active ones from a random one on, then slow ones, then stalled ones, then leaving ones, unless
+  // policy says otherwise.
+  RecipientList OrderReplicas(const ShardReplicas& shard, HashRange hash_range,
+                              const ReadPolicy& policy, TimePoint now);
+  // 0 if any replica is as good as another.
+  NodeId SelectPreferredNode(const ShardReplicas& shard, HashRange hash_range);
+  void MoveSlowReplicasLast(RecipientList& replicas, TimePoint now);
   // Zero if it is unknown.
-  Duration GetMeanLatency(const Recipient& replica);
-  Duration GetHedgeDelay(const Recipient& alternative);
+  Duration GetMeanLatency(const Recipient& replica, TimePoint now);
+  Duration GetHedgeDelay(const Recipient& alternative, TimePoint now);
   void AddHedgeCredit();
   bool TakeHedgeCredit();
 
@@ -104,7 +125,11 @@ class ReplicaReader {
   RpcClient& rpc_;
   TopologyWatcher& topology_;
   NodeId local_node_id_ = 0;
-  std::map<NodeId, LatencyEstimate> latencies_;  // Of point reads.
+  LocalTimelineCall call_local_timeline_;
+  SharedTopology shards_topology_;
+  std::vector<ShardReplicas> shards_;         // Those of shards_topology_.
+  std::array<uint32_t, 32> recent_hashes_{};  // Bits of the last lookups' hashes, by other bits.
+  absl::flat_hash_map<NodeId, LatencyEstimate> latencies_;  // Of point reads.
   size_t hedge_credit_ = kMaxHedgeBurst * kReadsPerHedge;
   std::map<NodeId, TimePoint> next_probe_times_;
   std::map<NodeId, TimePoint> stall_expiry_times_;
@@ -113,17 +138,29 @@ class ReplicaReader {
 };
 
 template <typename Request, typename Response>
+Task<StatusOr<Response>> ReplicaReader::CallReplica(Method<Request, Response> method,
+                                                    const Recipient& replica,
+                                                    const Request& request, Duration timeout) {
+  if constexpr (std::is_same_v<Request, proto::TimelineRequest>) {
+    if (replica.node_id == local_node_id_ && call_local_timeline_) {
+      return call_local_timeline_(request, timeout);
+    }
+  }
+  return rpc_.Call(method, replica, request, timeout);
+}
+
+template <typename Request, typename Response>
 void ReplicaReader::ProbeSlowReplica(Method<Request, Response> method,
-                                     const RecipientList& replicas, const Request& request) {
+                                     const RecipientList& replicas, const Request& request,
+                                     TimePoint now) {
   if (replicas.empty()) return;
   const Recipient& replica = replicas.back();
-  if (!IsClearlySlower(GetMeanLatency(replica), GetMeanLatency(replicas.front()))) return;
-  const TimePoint now = runtime_.clock.GetTime();
+  if (!IsClearlySlower(GetMeanLatency(replica, now), GetMeanLatency(replicas.front(), now))) return;
   if (now < next_probe_times_[replica.node_id]) return;
   next_probe_times_[replica.node_id] = now + kProbeInterval;
   // Long enough to be clearly slower, and short enough for a few fast samples to outweigh it.
-  const Duration timeout = 3 * GetHedgeDelay(replicas.front());
-  probes_.Spawn(RecordProbe(rpc_.Call(method, replica, request, timeout), replica.node_id));
+  const Duration timeout = 3 * GetHedgeDelay(replicas.front(), now);
+  probes_.Spawn(RecordProbe(CallReplica(method, replica, request, timeout), replica.node_id));
 }
 
 template <typename Response>
@@ -141,41 +178,17 @@ Task<> ReplicaReader::RecordProbe(Task<StatusOr<Response>> call, NodeId node_id)
 }
 
 template <typename Response>
-Task<StatusOr<Response>> ReplicaReader::MeasureCall(Task<StatusOr<Response>> call,
-                                                    LatencyEstimate& latency) {
-  const TimePoint start_time = runtime_.clock.GetTime();
-  bool is_answered = false;
-  const absl::Cleanup add_sample = [&] {
-    const TimePoint now = runtime_.clock.GetTime();
-    is_answered ? latency.AddSample(start_time, now) : latency.AddLowerBound(start_time, now);
-  };
-  StatusOr<Response> response = co_await call;
-  is_answered = response.ok();
-  co_return response;
-}
-
-template <typename Response>
-Task<StatusOr<Response>> ReplicaReader::RecordTimeout(Task<StatusOr<Response>> call, NodeId node_id,
-                                                      Duration timeout) {
-  const TimePoint start_time = runtime_.clock.GetTime();
-  bool is_answered = false;
-  const absl::Cleanup apply_penalty = [&] {
-    const TimePoint now = runtime_.clock.GetTime();
-    if (!is_answered && now - start_time > timeout * 3 / 4) {
-      timeout_expiry_times_[node_id] = now + kTimeoutPenalty;
-    }
-  };
-  StatusOr<Response> response = co_await call;
-  is_answered = response.ok();
-  co_return response;
-}
-
-template <typename Response>
 Task<> ReplicaReader::RecordOutcome(Task<StatusOr<Response>> call, NodeId node_id,
-                                    const Topology& topology, Round<Response>& round) {
+                                    const ReadPolicy& policy, const Topology& topology,
+                                    Round<Response>& round) {
+  bool is_answered = false;
+  const absl::Cleanup record_latency = [&, start_time = runtime_.clock.GetTime()] {
+    RecordLatency(node_id, policy, start_time, is_answered);
+  };
   ++round.pending_count;
   StatusOr<Response> response = co_await call;
   --round.pending_count;
+  is_answered = response.ok();
   if (IsMisrouted(response.status())) topology_.RequestRefresh(topology);
   if (response.ok() || IsRequestError(response.status())) {
     if (!round.result) {
@@ -200,17 +213,19 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
   if (policy.should_hedge || policy.stall_delay) AddHedgeCredit();
   bool can_hedge = policy.should_hedge;
   Status last_error;
+  TimePoint round_time = start_time;
 
-  for (Backoff backoff = kRoundBackoff;;) {
+  for (Backoff backoff = kRoundBackoff;; round_time = clock.GetTime()) {
     if constexpr (requires { request.options(); }) {
       if (!AllowsIsolation(request.options())) {
         CO_RETURN_IF_ERROR(topology_.GetIsolationError());
       }
     }
     const SharedTopology topology = topology_.GetTopology();
-    CO_ASSIGN_OR_RETURN(const proto::Shard* const shard, FindShardForRange(*topology, hash_range));
-    const RecipientList replicas = OrderReplicas(*topology, *shard, policy);
-    if (can_hedge) ProbeSlowReplica(method, replicas, request);
+    CO_ASSIGN_OR_RETURN(const ShardReplicas* const shard, FindShard(topology, hash_range));
+    const ShardId shard_id = shard->shard_id;
+    const RecipientList replicas = OrderReplicas(*shard, hash_range, policy, round_time);
+    if (can_hedge) ProbeSlowReplica(method, replicas, request, round_time);
     Round<Response> round;
     size_t called_count = 0;
     size_t max_pending_count = 1;
@@ -219,15 +234,12 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
       const bool has_next_replica = called_count < replicas.size();
       if (has_next_replica && round.pending_count < max_pending_count) {
         const Recipient& replica = replicas[called_count++];
-        auto call = rpc_.Call(method, replica, request, policy.call_timeout);
-        if (policy.should_hedge) call = MeasureCall(std::move(call), latencies_[replica.node_id]);
-        if (policy.avoided_node_id != 0) {
-          call = RecordTimeout(std::move(call), replica.node_id, policy.call_timeout);
-        }
-        round.calls.Spawn(RecordOutcome(std::move(call), replica.node_id, *topology, round));
+        round.calls.Spawn(RecordOutcome(CallReplica(method, replica, request, policy.call_timeout),
+                                        replica.node_id, policy, *topology, round));
       } else if (has_next_replica && can_hedge) {
-        co_await round.call_finished.WaitUntil(
-            clock, clock.GetTime() + GetHedgeDelay(replicas[called_count]));
+        const TimePoint now = clock.GetTime();
+        co_await round.call_finished.WaitUntil(clock,
+                                               now + GetHedgeDelay(replicas[called_count], now));
         if (round.pending_count == 0) continue;
         can_hedge = false;
         if (TakeHedgeCredit()) ++max_pending_count;
@@ -251,7 +263,7 @@ Task<StatusOr<Response>> ReplicaReader::ReadShard(Method<Request, Response> meth
     const TimePoint retry_time =
         clock.GetTime() + backoff.GetNextDelay(runtime_.random, kRoundJitter);
     if (round.is_overloaded || retry_time - start_time > kRetryWindow) {
-      co_return MakeShardError(shard->id(), last_error);
+      co_return MakeShardError(shard_id, last_error);
     }
     co_await topology_.WaitForChange(*topology, retry_time);
   }

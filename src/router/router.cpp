@@ -69,8 +69,6 @@ Router::Router(Runtime& runtime, RpcClient& rpc, CoordinatorClient& coordinators
 
 Router::~Router() = default;
 
-void Router::SetLocalNodeId(NodeId node_id) { reader_.SetLocalNodeId(node_id); }
-
 void Router::SetStoredTopology(const proto::Topology& topology) {
   if (!topology.shards().empty()) stored_topology_ = std::make_shared<const Topology>(topology);
 }

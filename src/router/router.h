@@ -26,7 +26,9 @@ class Router {
   ~Router();
 
   // Makes reads prefer the replicas of this node.
-  void SetLocalNodeId(NodeId node_id);
+  void SetLocalNode(NodeId node_id, LocalTimelineCall call_timeline = nullptr) {
+    reader_.SetLocalNode(node_id, std::move(call_timeline));
+  }
   // 0 until the node has registered.
   NodeId GetLocalNodeId() const { return reader_.GetLocalNodeId(); }
   // Lets GetClusterStatus find the nodes before this one has registered.

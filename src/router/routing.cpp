@@ -24,18 +24,36 @@ std::vector<HashRange> PartitionHashRange(const Topology& topology, HashRange ha
   return ranges;
 }
 
-void AppendReachableReplicas(const Topology& topology, const proto::Shard& shard,
-                             proto::ReplicaState state, size_t first_index, const RpcClient& rpc,
-                             RecipientList& recipients) {
+namespace {
+
+template <typename Visitor>
+void VisitReplicas(const Topology& topology, const proto::Shard& shard, proto::ReplicaState state,
+                   size_t first_index, Visitor visit) {
   const size_t replica_count = shard.replicas_size();
   for (size_t offset = 0; offset < replica_count; ++offset) {
     const auto& replica = shard.replicas(int((first_index + offset) % replica_count));
     if (replica.state() != state) continue;
     const proto::Process* const process = topology.FindProcess(replica.node_id());
     if (process == nullptr || process->rpc_address().empty()) continue;
-    if (!rpc.IsReachable(process->rpc_address())) continue;
-    recipients.push_back({process->rpc_address(), replica.node_id()});
+    visit(Recipient{process->rpc_address(), replica.node_id()});
   }
+}
+
+}  // namespace
+
+RecipientList ListReplicas(const Topology& topology, const proto::Shard& shard,
+                           proto::ReplicaState state) {
+  RecipientList replicas;
+  VisitReplicas(topology, shard, state, 0, [&](Recipient replica) { replicas.push_back(replica); });
+  return replicas;
+}
+
+void AppendReachableReplicas(const Topology& topology, const proto::Shard& shard,
+                             proto::ReplicaState state, size_t first_index, const RpcClient& rpc,
+                             RecipientList& recipients) {
+  VisitReplicas(topology, shard, state, first_index, [&](Recipient replica) {
+    if (rpc.IsReachable(replica.address)) recipients.push_back(replica);
+  });
 }
 
 bool HasReachableRecipient(const RecipientList& recipients, const RpcClient& rpc) {

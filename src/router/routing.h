@@ -21,6 +21,10 @@ StatusOr<const proto::Shard*> FindShardForRange(const Topology& topology, HashRa
 // Cuts hash_range at the shard boundaries.
 std::vector<HashRange> PartitionHashRange(const Topology& topology, HashRange hash_range);
 
+// The shard's replicas that are in state and have an address, in assignment order.
+RecipientList ListReplicas(const Topology& topology, const proto::Shard& shard,
+                           proto::ReplicaState state);
+
 // Appends the shard's reachable replicas that are in state, in assignment order, rotated to start
 // at first_index.
 void AppendReachableReplicas(const Topology& topology, const proto::Shard& shard,

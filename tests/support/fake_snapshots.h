@@ -91,8 +91,8 @@ class FakeSnapshots : public SnapshotProvider {
     return selected;
   }
 
-  StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash,
-                                                         TimeRange& time_range) override {
+  StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash, TimeRange& time_range,
+                                                         StampedRowList*) override {
     return SelectParts({hash, hash}, time_range);
   }
 

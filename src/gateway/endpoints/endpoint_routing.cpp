@@ -5,7 +5,7 @@
 namespace waybill {
 namespace {
 
-// In the order in which ReplicaReader assigns the slices. The result is not empty.
+// In the order in which ReplicaReader assigns the slices. Without a replica, this node forwards.
 std::vector<std::string> ListLookupUrls(const Router& router, const proto::Shard& shard) {
   const Topology& topology = *router.GetTopology();
   std::vector<std::string> urls;
@@ -13,7 +13,8 @@ std::vector<std::string> ListLookupUrls(const Router& router, const proto::Shard
     const std::string& url = topology.FindProcess(replica.node_id)->http_url();
     if (!url.empty()) urls.push_back(url);
   }
-  if (urls.empty()) urls.push_back(topology.FindProcess(router.GetLocalNodeId())->http_url());
+  const proto::Process* const local_node = topology.FindProcess(router.GetLocalNodeId());
+  if (urls.empty() && local_node != nullptr) urls.push_back(local_node->http_url());
   return urls;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "manifest/lookup_slices.h"
 #include "part/part_probe.h"
 
 namespace waybill {
@@ -224,6 +225,7 @@ void SearchIndex::AddPart(const LivePart& part) {
   if (part.entry.level == 0) {
     const size_t index = CountInsertsThrough(entry.last_insert_version);
     inserts_.insert(inserts_.begin() + ptrdiff_t(index), InsertEntry{entry});
+    for (RecentRows& rows : recent_rows_) rows.RecordPart(part.entry.part.row_count / kSliceCount);
     return;
   }
   slices_[entry.visible_range].push_back(entry);
@@ -238,6 +240,9 @@ void SearchIndex::RemovePart(const LivePart& part) {
     return;
   }
   InsertEntry& entry = FindInsert(part);
+  for (size_t index = 0; index < kSliceCount; ++index) {
+    if (entry.chunk_ids[index] != 0) recent_rows_[index].RemoveRows(entry.chunk_ids[index]);
+  }
   entry.part = nullptr;
   entry.time_range = TimeRange::MakeEmpty();
   if (2 * ++removed_insert_count_ > inserts_.size()) CompactInserts();
@@ -306,21 +311,67 @@ PartList SearchIndex::SelectByRanges(HashRange hash_range, TimeRange time_range)
   return parts;
 }
 
-PartList SearchIndex::SelectByShipment(uint64_t hash, TimeRange time_range) const {
-  constexpr size_t kTypicalPartCount = 64;
-  PartList parts;
-  parts.reserve(kTypicalPartCount);
+template <typename Visitor>
+void SearchIndex::VisitUndecodedInserts(size_t slice_index, Visitor visit) const {
+  size_t remaining_count =
+      inserts_.size() - removed_insert_count_ - recent_rows_[slice_index].GetChunkCount();
+  for (auto entry = inserts_.rbegin(); remaining_count > 0; ++entry) {
+    if (entry->part == nullptr || entry->chunk_ids[slice_index] != 0) continue;
+    --remaining_count;
+    visit(*entry);
+  }
+}
+
+bool SearchIndex::MayHoldShipment(const InsertEntry& entry, uint64_t hash,
+                                  TimeRange time_range) const {
+  return entry.shipment_filter.GetFilter(shipment_buckets_).MayContain(hash) &&
+         entry.visible_range.Contains(hash) && entry.time_range.Overlaps(time_range);
+}
+
+void SearchIndex::AppendInsertParts(uint64_t hash, TimeRange time_range, PartList& parts) const {
   for (const InsertEntry& entry : inserts_) {
     entry.shipment_filter.GetFilter(shipment_buckets_).PrefetchBucket(hash);
   }
-  AppendMergedParts({hash, hash}, time_range, parts);
-  const FilterKey key(hash);
   for (const InsertEntry& entry : inserts_) {
-    if (entry.shipment_filter.GetFilter(shipment_buckets_).MayContain(key) &&
-        entry.visible_range.Contains(hash) && entry.time_range.Overlaps(time_range)) {
-      parts.push_back(entry.part);
-    }
+    if (MayHoldShipment(entry, hash, time_range)) parts.push_back(entry.part);
   }
+}
+
+bool SearchIndex::AppendRecentRows(uint64_t hash, TimeRange time_range, HashRange shard_range,
+                                   StampedRowList& rows, PartList& parts) const {
+  const size_t slice_index = FindLookupSlice(shard_range, kSliceCount, hash);
+  RecentRows& recent_rows = recent_rows_[slice_index];
+  const HashRange slice = GetLookupSlice(shard_range, kSliceCount, slice_index);
+  size_t budget = recent_rows.GetBudget();
+  VisitUndecodedInserts(slice_index, [&](const InsertEntry& entry) {
+    if (budget == 0 || !entry.part->stored) return;
+    const HashRange range = slice.Intersect(entry.visible_range);
+    entry.chunk_ids[slice_index] =
+        recent_rows.TryAddRows(*entry.part->stored->part, range, budget).value_or(0);
+  });
+  const std::optional<size_t> row_count = recent_rows.CopyRows(hash, time_range, rows);
+  if (!row_count) return false;
+  VisitUndecodedInserts(slice_index, [&](const InsertEntry& entry) {
+    entry.shipment_filter.GetFilter(shipment_buckets_).PrefetchBucket(hash);
+  });
+  const size_t earlier_part_count = parts.size();
+  VisitUndecodedInserts(slice_index, [&](const InsertEntry& entry) {
+    if (MayHoldShipment(entry, hash, time_range)) parts.push_back(entry.part);
+  });
+  recent_rows.RecordHits(*row_count + parts.size() - earlier_part_count);
+  return true;
+}
+
+PartList SearchIndex::SelectByShipment(uint64_t hash, TimeRange time_range, HashRange shard_range,
+                                       StampedRowList* recent_rows) const {
+  constexpr size_t kTypicalPartCount = 64;
+  PartList parts;
+  parts.reserve(kTypicalPartCount);
+  if (recent_rows == nullptr ||
+      !AppendRecentRows(hash, time_range, shard_range, *recent_rows, parts)) {
+    AppendInsertParts(hash, time_range, parts);
+  }
+  AppendMergedParts({hash, hash}, time_range, parts);
   ProbeBatch probes;
   for (const LivePart* part : parts) probes.AddProbe(*part, hash, std::nullopt);
   parts.clear();

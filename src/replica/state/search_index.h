@@ -2,11 +2,13 @@
 
 #include <absl/container/btree_map.h>
 
+#include <array>
 #include <limits>
 #include <span>
 #include <vector>
 
 #include "replica/state/live_part.h"
+#include "replica/state/recent_rows.h"
 
 namespace waybill {
 
@@ -42,7 +44,10 @@ class SearchIndex {
   // Each result may include missing parts.
 
   PartList SelectByRanges(HashRange hash_range, TimeRange time_range) const;
-  PartList SelectByShipment(uint64_t hash, TimeRange time_range) const;
+  // If recent_rows is set, it may get the rows of some insert parts, which the result then omits.
+  // shard_range contains hash, and is the same in every call.
+  PartList SelectByShipment(uint64_t hash, TimeRange time_range, HashRange shard_range = {},
+                            StampedRowList* recent_rows = nullptr) const;
   // keys must be sorted by time. Omits the parts with no row inserted after checked_version. The
   // filter probes of one call are limited, and further parts are selected by their ranges alone.
   RowMatches SelectByRows(std::span<const RowKey> keys, LogIndex checked_version) const;
@@ -70,15 +75,27 @@ class SearchIndex {
     }
   };
 
+  // With three replicas, the gateways send each the lookups of one slice.
+  static constexpr size_t kSliceCount = 3;
+
   // After its removal, an entry has no part and an empty time range.
   struct InsertEntry : Entry {
     FilterCopy shipment_filter;
     FilterCopy row_filter;
+    mutable std::array<RecentRows::ChunkId, kSliceCount> chunk_ids{};  // 0: not decoded.
   };
 
   size_t CountInsertsThrough(LogIndex version) const;
   InsertEntry& FindInsert(const LivePart& part);
   void CompactInserts();
+  // The entries whose rows recent_rows_[slice_index] lacks, newest first.
+  template <typename Visitor>
+  void VisitUndecodedInserts(size_t slice_index, Visitor visit) const;
+  bool MayHoldShipment(const InsertEntry& entry, uint64_t hash, TimeRange time_range) const;
+  void AppendInsertParts(uint64_t hash, TimeRange time_range, PartList& parts) const;
+  // Returns false, and appends nothing, if the shipment has too many recent rows.
+  bool AppendRecentRows(uint64_t hash, TimeRange time_range, HashRange shard_range,
+                        StampedRowList& rows, PartList& parts) const;
   void AppendMergedParts(HashRange hash_range, TimeRange time_range, PartList& parts) const;
 
   // The parts of level 0, by insert version.
@@ -86,6 +103,7 @@ class SearchIndex {
   size_t removed_insert_count_ = 0;
   std::vector<FilterBucket> shipment_buckets_;
   std::vector<FilterBucket> row_buckets_;
+  mutable std::array<RecentRows, kSliceCount> recent_rows_;  // A cache, which lookups fill.
 
   // Both hold every other part.
   absl::btree_map<HashRange, std::vector<Entry>> slices_;

@@ -1,3 +1,4 @@
+#include "manifest/lookup_slices.h"
 #include "support/event_count.h"
 #include "unit/gateway/router_fixture.h"
 
@@ -13,10 +14,44 @@ TEST_F(RouterTest, ReadsSpreadOverTheReachableReplicas) {
   EXPECT_THAT(TakeRequestCounts(), ElementsAre(0, testing::Gt(120), testing::Gt(120)));
 }
 
+TEST_F(RouterTest, LookupGoesToTheReplicaOfItsSliceOrElseToAnyOther) {
+  const auto count_requests = [this](size_t slice_index) {
+    const HashRange slice = GetLookupSlice(GetShardRange(0), kReplicaCount, slice_index);
+    for (int number = 0, count = 0; count < 200; ++number) {
+      proto::TimelineRequest request;
+      request.set_shipment_id(std::to_string(number));
+      if (!slice.Contains(HashShipmentId(request.shipment_id()))) continue;
+      EXPECT_EQ(RunTimed(router_.ReadTimeline(request)).status(), OkStatus());
+      ++count;
+    }
+    return TakeRequestCounts();
+  };
+  EXPECT_THAT(count_requests(0), ElementsAre(200, 0, 0));
+  EXPECT_THAT(count_requests(1), ElementsAre(0, 200, 0));
+  EXPECT_THAT(count_requests(2), ElementsAre(0, 0, 200));
+  replicas_[0].Crash();
+  EXPECT_THAT(count_requests(0), ElementsAre(0, testing::Gt(70), testing::Gt(70)));
+  EXPECT_THAT(count_requests(1), ElementsAre(0, 200, 0));
+}
+
+TEST_F(RouterTest, LocalLookupNeedsNoRpcAndIsHedged) {
+  Future<StatusOr<proto::TimelineResponse>> result;
+  router_.SetLocalNode(replicas_[0].node_id,
+                       [&](const proto::TimelineRequest&, Duration) { return result.TakeValue(); });
+  result.SetValue(proto::TimelineResponse());
+  EXPECT_EQ(ReadTimeline(), OkStatus());
+  EXPECT_THAT(TakeRequestCounts(), ElementsAre(0, 0, 0));
+
+  result = {};
+  EXPECT_EQ(ReadTimeline(), OkStatus());
+  EXPECT_GE(elapsed_, ReplicaReader::kHedgeDelay);
+  EXPECT_THAT(TakeRequestCounts(), testing::AnyOf(ElementsAre(0, 1, 0), ElementsAre(0, 0, 1)));
+}
+
 TEST_F(RouterTest, ReadsPreferTheLocalReplica) {
   ExpectSaved(batch_);
   TakeRequestCounts();
-  router_.SetLocalNodeId(replicas_[1].node_id);
+  router_.SetLocalNode(replicas_[1].node_id);
   const proto::TimelineRequest request = MakeTimelineRequest();
   for (int count = 0; count < 20; ++count) {
     const auto response = RunTimed(router_.ReadTimeline(request)).value();
@@ -26,7 +61,7 @@ TEST_F(RouterTest, ReadsPreferTheLocalReplica) {
 }
 
 TEST_F(RouterTest, ReadTriesTheNextReplicaUnlessTheRequestIsAtFault) {
-  router_.SetLocalNodeId(replicas_[0].node_id);
+  router_.SetLocalNode(replicas_[0].node_id);
   for (const StatusCode code : {StatusCode::kUnavailable, StatusCode::kResourceExhausted,
                                 StatusCode::kInternal, StatusCode::kFailedPrecondition}) {
     replicas_[0].error = replicas_[1].error = Status(code, "failed");
@@ -41,7 +76,7 @@ TEST_F(RouterTest, ReadTriesTheNextReplicaUnlessTheRequestIsAtFault) {
 }
 
 TEST_F(RouterTest, ReadsAvoidASlowReplicaUntilItIsFastAgain) {
-  router_.SetLocalNodeId(replicas_[0].node_id);
+  router_.SetLocalNode(replicas_[0].node_id);
   replicas_[0].delay = 5s;
   for (int count = 0; count < 1000; ++count) {
     ASSERT_EQ(ReadTimeline(), OkStatus());
@@ -56,7 +91,7 @@ TEST_F(RouterTest, ReadsAvoidASlowReplicaUntilItIsFastAgain) {
 }
 
 TEST_F(RouterTest, NoReadWaitsForTheTrialOfASlowReplica) {
-  router_.SetLocalNodeId(replicas_[0].node_id);
+  router_.SetLocalNode(replicas_[0].node_id);
   replicas_[0].delay = 5s;
   ASSERT_EQ(ReadTimeline(), OkStatus());
   const auto read_for = [this](Duration duration) {
@@ -96,7 +131,7 @@ TEST_F(RouterTest, ReadGivesUpWithARetryableError) {
 }
 
 TEST_F(RouterTest, SlowPointReadIsHedgedOnce) {
-  router_.SetLocalNodeId(replicas_[0].node_id);
+  router_.SetLocalNode(replicas_[0].node_id);
   replicas_[0].process.Pause();
   replicas_[1].error = absl::UnavailableError("catching up");
   for (int count = 0; count < 5; ++count) {
@@ -107,7 +142,7 @@ TEST_F(RouterTest, SlowPointReadIsHedgedOnce) {
 }
 
 TEST_F(RouterTest, ExportPageOvertakesAStalledReplica) {
-  router_.SetLocalNodeId(replicas_[0].node_id);
+  router_.SetLocalNode(replicas_[0].node_id);
   replicas_[0].delay = 1h;
   proto::ExportRequest request;
   request.mutable_options()->set_token_index(77);

@@ -384,7 +384,7 @@ TEST_F(RouterTopologyTest, SeedingReplicaIsSkippedAndLeavingOneComesLast) {
   message_.mutable_shards(0)->mutable_replicas(0)->set_state(proto::REPLICA_STATE_SEEDING);
   message_.mutable_shards(0)->mutable_replicas(1)->set_state(proto::REPLICA_STATE_LEAVING);
   UpdateGateway();
-  router_.SetLocalNodeId(2);
+  router_.SetLocalNode(2);
   ExpectInserted(MakeRows(1));
   ExpectTimeline();
   EXPECT_THAT(TakeRequestCounts(), ElementsAre(0, 0, 2, 0, 0, 0));

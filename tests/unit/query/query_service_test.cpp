@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "manifest/proto_conversion.h"
+#include "query/local_lookups.h"
 #include "unit/query/query_service_fixture.h"
 
 namespace waybill {
@@ -87,6 +88,16 @@ TEST_F(ColdLookupTest, StalledDiskOccupiesOnlyTheSlotsAndExpiredJobsReadNothing)
   EXPECT_EQ(answer_count_, 0);
   EXPECT_EQ(job_lanes_.size(), QueryService::kLookupSlotCount);
   EXPECT_THAT(snapshots_.failed_parts, IsEmpty());
+}
+
+TEST_F(ColdLookupTest, LocalCallTimesOutAndItsHandlerKeepsItsSlot) {
+  LocalLookups lookups(runtime_.clock, service_);
+  SetDiskDelay(1h);
+  for (size_t count = 0; count < 2 * QueryService::kLookupSlotCount; ++count) {
+    const auto response = world_.RunTask(lookups.CallTimeline(MakeTimelineRequest("a"), 1ms));
+    EXPECT_EQ(response.status().code(), StatusCode::kDeadlineExceeded);
+  }
+  EXPECT_EQ(job_lanes_.size(), QueryService::kLookupSlotCount);
 }
 
 TEST_F(QueryServiceTest, WorkOnALongTimelineDependsOnTheLimit) {

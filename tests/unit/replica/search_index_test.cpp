@@ -42,6 +42,49 @@ class SearchIndexTest : public testing::TestWithParam<int> {
     model_.push_back({&live, rows});
   }
 
+  void AddInsertPart(const std::shared_ptr<RowBatch>& rows) {
+    const auto part = MakeGroupPart({1, ++part_count_}, {rows}).part;
+    LivePart& live = index_.InsertPart(
+        {.part = part->GetInfo(), .insert_versions = {part_count_, part_count_}}, {});
+    index_.AttachStoredPart(live, std::make_shared<StoredPart>(part));
+    model_.push_back({&live, rows});
+  }
+
+  struct Timeline {
+    std::multiset<std::string> rows;
+    size_t recent_row_count = 0;
+  };
+
+  // Of the shipment of row.
+  Timeline ReadTimeline(RowView row, TimeRange time_range = {}) const {
+    Timeline timeline;
+    const auto add_row = [&](const StampedRow& found) {
+      timeline.rows.emplace(found.GetBytes());
+      return true;
+    };
+    StampedRowList recent_rows;
+    const auto parts = GetIndex().SelectByShipment(row.GetHash(), time_range, {}, &recent_rows);
+    recent_rows.VisitRows(add_row);
+    timeline.recent_row_count = timeline.rows.size();
+    for (const LivePart* part : parts) {
+      const ShipmentScan scan{row.GetShipmentId(), row.GetHash(), time_range};
+      EXPECT_EQ(part->stored->part->ScanShipment(scan, ReadMode::kBlocking, add_row), OkStatus());
+    }
+    return timeline;
+  }
+
+  std::multiset<std::string> ListExpectedRows(uint64_t hash, TimeRange time_range) const {
+    std::multiset<std::string> expected;
+    for (const auto& [part, rows] : model_) {
+      if (!part->entry.visible_range.Contains(hash)) continue;
+      for (const RowView row : rows->GetRows()) {
+        if (row.GetHash() == hash && time_range.Contains(row.GetTime()))
+          expected.emplace(row.GetBytes());
+      }
+    }
+    return expected;
+  }
+
   void RemoveParts(size_t count) {
     for (; count > 0; --count) {
       std::swap(model_[random_() % model_.size()], model_.back());
@@ -127,6 +170,53 @@ TEST_P(SearchIndexTest, ExcludesMostOtherPartsAndCountsTheRowsToRead) {
     return part->entry.visible_range.Contains(row.GetHash());
   });
   EXPECT_GE(rows->SelectCandidates(index_, 0).value().row_count, visible_count);
+}
+
+TEST_P(SearchIndexTest, RecentRowsAndSelectedPartsHoldEachVisibleRowOnce) {
+  size_t recent_row_count = 0;
+  for (int round = 0; round < 4; ++round) {
+    for (int count = 0; count < 20; ++count) AddPart(true);
+    RemoveParts(random_() % model_.size());
+    for (int count = 0; count < 1500; ++count) {
+      const RowView row = DrawStoredRow();
+      const TimeRange time_range{.last = random_() % 2 == 0 ? row.GetTime() : INT64_MAX};
+      const Timeline timeline = ReadTimeline(row, time_range);
+      ASSERT_EQ(timeline.rows, ListExpectedRows(row.GetHash(), time_range));
+      recent_row_count += timeline.recent_row_count;
+    }
+  }
+  EXPECT_GT(recent_row_count, 100);
+}
+
+TEST_P(SearchIndexTest, DecodesInsertPartsOnlyForLookupsThatFindRowsInThem) {
+  for (int64_t time_us = 0; time_us < 100; ++time_us) AddInsertPart(MakeBatch({time_us}));
+  const RowView row = DrawStoredRow();
+  StampedRowList rows;
+  for (int count = 0; count < 1000; ++count) {
+    GetIndex().SelectByShipment(row.GetHash(), {.first = 100}, {}, &rows);
+  }
+  std::vector<size_t> counts(6);
+  for (size_t& count : counts) count = ReadTimeline(row).recent_row_count;
+  EXPECT_THAT(counts, testing::ElementsAre(0, 0, testing::Gt(0), testing::Lt(100), 100, 100));
+  EXPECT_THAT(GetIndex().SelectByShipment(row.GetHash(), {}, {}, &rows), testing::IsEmpty());
+}
+
+TEST_P(SearchIndexTest, DecodesNothingForRareLookupsBesideManyWrites) {
+  for (int round = 0; round < 100; ++round) {
+    AddInsertPart(DrawBatch(200));
+    EXPECT_EQ(ReadTimeline(DrawStoredRow()).recent_row_count, 0);
+  }
+}
+
+TEST_P(SearchIndexTest, ReadsALongRecentTimelineFromItsParts) {
+  for (int64_t time_us = 0; time_us < 300; ++time_us) {
+    AddInsertPart(MakeBatch({time_us}));
+    const RowView row = DrawStoredRow();
+    const Timeline timeline = ReadTimeline(row);
+    ASSERT_EQ(timeline.rows, ListExpectedRows(row.GetHash(), {}));
+    if (time_us == 200) EXPECT_GT(timeline.recent_row_count, 190);
+    if (time_us == 299) EXPECT_EQ(timeline.recent_row_count, 0);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SearchIndexTest, testing::Range(1, 9));
