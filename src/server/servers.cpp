@@ -17,6 +17,7 @@
 #include "coordinator/log/etcd_log.h"
 #include "http/addresses.h"
 #include "node/descriptor_limit.h"
+#include "process/huge_pages.h"
 #include "process/system.h"
 #include "runtime/event_loop.h"
 #include "runtime/tls_runtime.h"
@@ -30,6 +31,7 @@ StatusOr<LogWriter*> PrepareProcess(const std::string& name, const LogOptions& l
   std::signal(SIGPIPE, SIG_IGN);
   prctl(PR_SET_NAME, program_invocation_short_name);  // ReexecuteProcess leaves the name "exe".
   RETURN_IF_ERROR(RaiseDescriptorLimit());
+  MapExecutableWithHugePages();
   // Debian's Abseil would record a stack trace and a lock graph for gRPC's mutexes.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   // Never destroyed, because its thread may be blocked when the process exits.
