@@ -8,4 +8,3 @@ if(NOT WAYBILL_SANITIZERS) # A sanitizer brings its own allocator.
   target_link_libraries(waybill PRIVATE ${TCMALLOC_LIBRARY})
   target_compile_definitions(waybill PRIVATE WAYBILL_USE_TCMALLOC)
 endif()
-target_link_options(waybill PRIVATE LINKER:--allow-multiple-definition)

@@ -54,25 +54,3 @@ int main(int argc, char** argv) {
   setenv("GRPC_DNS_RESOLVER", "native", 0);
   return waybill::RunCommandLine(argc, argv);
 }
-#include <gperftools/tcmalloc.h>
-namespace {
-struct FrontCache { uint8_t counts[64]; void* slots[64][24]; };
-constinit thread_local FrontCache cache{};
-inline size_t GetClass(size_t size) { return size <= 256 ? (size + 31) / 32 : 6 + (size + 127) / 128; }
-inline size_t GetSize(size_t index) { return index <= 8 ? index * 32 : (index - 6) * 128; }
-}
-void* operator new(size_t size) {
-  if (size > 4096 || size == 0) return tc_new(size);
-  const size_t index = GetClass(size);
-  if (cache.counts[index] == 0) return tc_new(GetSize(index));
-  return cache.slots[index][--cache.counts[index]];
-}
-void operator delete(void* p) noexcept { tc_delete(p); }
-void operator delete(void* p, size_t size) noexcept {
-  if (p == nullptr) return;
-  if (size > 4096 || size == 0) return tc_delete(p);
-  const size_t index = GetClass(size);
-  if (cache.counts[index] == 24) return tc_delete(p);
-  cache.slots[index][cache.counts[index]++] = p;
-}
-void* operator new(size_t size, const std::nothrow_t&) noexcept { return operator new(size); }

@@ -75,20 +75,20 @@ void FlushLog();
 
 void WriteLog(LogLevel level, LogMessage message, LogFields fields);
 
-[[gnu::cold]] inline void LogDebug(LogMessage message, LogFields fields = {}) {
+inline void LogDebug(LogMessage message, LogFields fields = {}) {
   WriteLog(LogLevel::kDebug, message, fields);
 }
-[[gnu::cold]] inline void LogInfo(LogMessage message, LogFields fields = {}) {
+inline void LogInfo(LogMessage message, LogFields fields = {}) {
   WriteLog(LogLevel::kInfo, message, fields);
 }
-[[gnu::cold]] inline void LogWarning(LogMessage message, LogFields fields = {}) {
+inline void LogWarning(LogMessage message, LogFields fields = {}) {
   WriteLog(LogLevel::kWarning, message, fields);
 }
-[[gnu::cold]] inline void LogError(LogMessage message, LogFields fields = {}) {
+inline void LogError(LogMessage message, LogFields fields = {}) {
   WriteLog(LogLevel::kError, message, fields);
 }
 // Precedes the end of the process, and flushes the log.
-[[gnu::cold]] inline void LogCritical(LogMessage message, LogFields fields = {}) {
+inline void LogCritical(LogMessage message, LogFields fields = {}) {
   WriteLog(LogLevel::kCritical, message, fields);
   FlushLog();
 }

@@ -68,24 +68,21 @@ Status MarkAsCallResult(Status status);
 bool IsCallResult(const Status& status);
 
 template <typename... Arguments>
-[[gnu::cold, gnu::noinline]] Status MakeError(StatusCode code,
-                                              fmt::format_string<Arguments...> format,
-                                              Arguments&&... arguments) {
+Status MakeError(StatusCode code, fmt::format_string<Arguments...> format,
+                 Arguments&&... arguments) {
   return {code, fmt::format(format, std::forward<Arguments>(arguments)...)};
 }
 
 template <typename... Arguments>
-[[gnu::cold, gnu::noinline]] Status MakeError(StatusCode code, ErrorReason reason,
-                                              fmt::format_string<Arguments...> format,
-                                              Arguments&&... arguments) {
+Status MakeError(StatusCode code, ErrorReason reason, fmt::format_string<Arguments...> format,
+                 Arguments&&... arguments) {
   return WithReason(MakeError(code, format, std::forward<Arguments>(arguments)...), reason);
 }
 
 // A kResourceExhausted for a request that has had no effect.
 template <typename... Arguments>
-[[gnu::cold, gnu::noinline]] Status MakeRefusal(ErrorReason reason,
-                                                fmt::format_string<Arguments...> format,
-                                                Arguments&&... arguments) {
+Status MakeRefusal(ErrorReason reason, fmt::format_string<Arguments...> format,
+                   Arguments&&... arguments) {
   return WithOutcome(MakeError(StatusCode::kResourceExhausted, reason, format,
                                std::forward<Arguments>(arguments)...),
                      WriteOutcome::kNotApplied);
@@ -132,15 +129,13 @@ struct fmt::formatter<absl::Status> : fmt::formatter<std::string_view> {
 #define WAYBILL_CONCATENATE(left, right) WAYBILL_CONCATENATE_TOKENS(left, right)
 
 // NOLINTBEGIN(bugprone-macro-parentheses): the arguments are a keyword and a declaration.
-#define WAYBILL_PROPAGATE(keyword, expression)                                      \
-  do {                                                                              \
-    if (::waybill::Status propagated = (expression); !propagated.ok()) [[unlikely]] \
-      keyword propagated;                                                           \
+#define WAYBILL_PROPAGATE(keyword, expression)                                             \
+  do {                                                                                     \
+    if (::waybill::Status propagated = (expression); !propagated.ok()) keyword propagated; \
   } while (false)
 #define WAYBILL_ASSIGN(keyword, result, target, expression) \
   auto result = (expression);                               \
-  if (!result.ok()) [[unlikely]]                            \
-    keyword std::move(result).status();                     \
+  if (!result.ok()) keyword std::move(result).status();     \
   target = *std::move(result)
 // NOLINTEND(bugprone-macro-parentheses)
 
