@@ -50,8 +50,9 @@ class QueryNode final : private SnapshotProvider, private WorkerPool {
   StatusOr<std::vector<VisiblePart>> SelectParts(HashRange hashes, TimeRange& times) override {
     return snapshots_.SelectParts(hashes, times);
   }
-  StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash, TimeRange& times) override {
-    return snapshots_.SelectShipmentParts(hash, times);
+  StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash, TimeRange& times,
+                                                         StampedRowList* rows) override {
+    return snapshots_.SelectShipmentParts(hash, times, rows);
   }
   StatusOr<LogIndex> GetManifestVersion(HashRange hashes) const override {
     return snapshots_.GetManifestVersion(hashes);
