@@ -253,7 +253,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the {{ $labels.endpoint }} requests are refused with 429."
-          runbook: Find the limit in waybill_write_refusals_total and waybill_http_resource_usage. Split a hot shard, or add nodes.
+          runbook: "`waybill status` names a saturated resource, and waybill_http_resource_usage shows the memory limits."
+
+      - alert: WaybillSaturated
+        expr: sum without (instance, rack) (rate(waybill_overloaded_requests_total[2m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Requests wait for {{ $labels.resource }}, or are refused for it."
+          runbook: "`waybill status` names the nodes and the remedy."
 
       - alert: WaybillEventsRejected
         expr: >

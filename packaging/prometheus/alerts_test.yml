@@ -10,7 +10,7 @@ tests:
       - {series: 'up{job="waybill", scope="cluster", instance="a"}', values: _x9 1x4 0x20}
       - {series: 'up{job="waybill", scope="cluster", instance="b"}', values: _x9 1x14 0x10}
     promql_expr_test:
-      - expr: &firing count by (alertname, instance, shard, node, coordinator, member, endpoint, machine, stage) (ALERTS{alertstate="firing"})
+      - expr: &firing count by (alertname, instance, shard, node, coordinator, member, endpoint, machine, stage, resource) (ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples: [{labels: '{alertname="WaybillNoClusterView"}', value: 1}]
       - {expr: *firing, eval_time: 22m, exp_samples: []}
@@ -172,6 +172,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="WaybillRequestsFailing", endpoint="ingest"}', value: 1}
           - {labels: '{alertname="WaybillOverloaded", endpoint="ingest"}', value: 1}
+
+  - name: saturation
+    interval: 1m
+    input_series:
+      - *cluster_view
+      - {series: 'waybill_overloaded_requests_total{instance="n", resource="disk_reads"}', values: 0+30x19 1000+600x20}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 19m, exp_samples: []}
+      - expr: *firing
+        eval_time: 39m
+        exp_samples:
+          - {labels: '{alertname="WaybillSaturated", resource="disk_reads"}', value: 1}
 
   - name: latencies
     interval: 1m

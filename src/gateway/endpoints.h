@@ -18,8 +18,6 @@ namespace waybill {
 
 // The limit of EndpointCall::export_budget. Each export buffers a page.
 inline constexpr size_t kMaxExportCount = 8;
-// The limit of EndpointCall::parse_budget.
-inline constexpr size_t kMaxParseCount = 2;
 
 // One request whose method, parameter names and media type are valid for its endpoint.
 struct EndpointCall {
@@ -29,7 +27,6 @@ struct EndpointCall {
   const std::vector<MetricSource>& metric_sources;
   const ScrapeJobs& scrape_jobs;
   const Budget& export_budget;
-  const Budget& parse_budget;
   ClusterId cluster_id = 0;
   ServerRequest& request;
   std::string_view path_argument;  // Percent-encoded.

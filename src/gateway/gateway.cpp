@@ -103,7 +103,6 @@ Gateway::Gateway(Runtime& runtime, Router& router, const SharedTopology& topolog
       is_ready_(std::move(is_ready)),
       access_(std::move(access)),
       export_budget_(kMaxExportCount),
-      parse_budget_(kMaxParseCount),
       server_(
           runtime, [this](ServerRequest& request) { return HandleRequest(request); }, options,
           std::bind_front(&Gateway::CheckHeader, this)) {
@@ -162,7 +161,6 @@ std::optional<ServerResponse> Gateway::PrepareCall(const RouteMatch& match, Serv
                             .metric_sources = metric_sources_,
                             .scrape_jobs = scrape_jobs_,
                             .export_budget = export_budget_,
-                            .parse_budget = parse_budget_,
                             .request = request,
                             .path_argument = path_argument,
                             .parameters = Parameters(route->parameter_names)});

@@ -32,8 +32,11 @@ class Gateway {
   }
   // Makes /readyz fail, and returns once every request has been answered. See HttpServer::Drain.
   Task<> Drain() { return server_.Drain(); }
+  // When an upload or an export last advanced.
+  TimePoint GetTransferTime() const { return server_.GetContext().transfer_time; }
 
   const RequestMetrics& GetRequestMetrics() { return server_.GetMetrics(); }
+  const RequestAdmission& GetAdmission() const { return server_.GetContext().admission; }
   // Extends /metrics. Call it before Listen.
   void AddMetricSource(MetricSource source) { metric_sources_.push_back(std::move(source)); }
 
@@ -57,7 +60,6 @@ class Gateway {
   std::function<bool()> is_ready_;
   const AccessPolicy access_;
   Budget export_budget_;
-  Budget parse_budget_;
   std::vector<MetricSource> metric_sources_ = {std::bind_front(&Gateway::AddMetrics, this)};
   ScrapeJobs scrape_jobs_{runtime_.workers};
   LoadBalancerDrain load_balancer_drain_{runtime_.clock};

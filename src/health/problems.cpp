@@ -9,6 +9,7 @@
 #include <set>
 
 #include "health/problem_text.h"
+#include "health/saturation.h"
 #include "health/slow_machines.h"
 
 namespace waybill {
@@ -505,7 +506,7 @@ std::vector<Problem> ListProblems(const ClusterHealth& health) {
   for (const auto add_problems :
        {AddLogProblems, AddShardProblems, AddDownNodeProblems, AddNodeFaults,
         AddCoordinatorProblems, AddEtcdProblems, AddMissingHostProblems, AddLinkProblems,
-        AddReplicaProblems, AddSlowMachineProblems}) {
+        AddReplicaProblems, AddSlowMachineProblems, AddSaturationProblems}) {
     add_problems(health, problems);
   }
   std::ranges::stable_sort(problems, {}, &Problem::severity);

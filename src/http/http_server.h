@@ -33,6 +33,7 @@ struct HttpServerContext {
   RequestAdmission admission{clock};
   RequestMetrics metrics;
   std::optional<TimePoint> drain_start_time;
+  TimePoint transfer_time = TimePoint::min();  // When an upload or a stream last advanced.
   TimePoint overload_time = TimePoint::min();  // Of a recent 429 for a request with a body.
   Signal deadlines_changed;                    // By either of those times.
 };

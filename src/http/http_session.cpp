@@ -187,6 +187,7 @@ size_t HttpSession::ParseInput(std::string_view bytes) {
   };
   add_credit(progress_time_, context_.options.min_upload_bytes_per_second);
   add_credit(overload_progress_time_, context_.options.overload_min_upload_bytes_per_second);
+  if (parser_->GetBodySize() > 0) context_.transfer_time = last_activity_time_;
   received_size_ = std::max<size_t>(received_size_ + size, 1);
   if (parser_->TakeContinueExpectation()) connection_->SendBytes("HTTP/1.1 100 Continue\r\n\r\n");
   if (parser_->IsFinished()) {
@@ -365,7 +366,7 @@ Task<bool> HttpSession::SendStream(BodyStream& stream) {
       const size_t sent_size = bytes.size() - std::min(bytes.size(), kWithheldStreamSize);
       withheld_bytes.append(bytes, 0, sent_size);
       co_await QueueChunk(stream, std::exchange(withheld_bytes, bytes.substr(sent_size)));
-      send_time = clock_.GetTime();
+      send_time = context_.transfer_time = clock_.GetTime();
     } else if (has_input_ended_ && withheld_bytes.size() > kMinWithheldStreamSize) {
       co_await QueueChunk(stream, withheld_bytes.substr(0, 1));  // As in ProbeClient.
       withheld_bytes.erase(0, 1);

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <array>
-#include <bit>
 #include <cmath>
 
 #include "common/hash.h"
@@ -18,13 +17,12 @@ constexpr int kRefusalShareDivisor = 10;
 constexpr Duration kMinTimerDelay = 100us;
 constexpr size_t kCompressionRatio = 8;
 
-// Batches of very different sizes come from different programs, or from a backfill.
 uint64_t ComputeFlowId(const ServerRequest& request, RequestAdmission::ConnectionState connection,
                        size_t body_size) {
-  return ComputeChecksum(connection.peer_host,
-                         ComputeChecksum(GetValueBytes(
-                             std::array<uint64_t, 3>{request.producer_digest, connection.is_sparse,
-                                                     uint64_t(std::bit_width(body_size) / 2)})));
+  return ComputeChecksum(
+      connection.peer_host,
+      ComputeChecksum(GetValueBytes(std::array<uint64_t, 3>{
+          request.producer_digest, connection.is_sparse, GetSizeClass(body_size)})));
 }
 
 Task<> HoldTicket(Clock& clock, AdmissionQueue::Ticket /*ticket*/, Duration duration) {

@@ -14,6 +14,7 @@
 #include "node/log_witness.h"
 #include "node/missing_data.h"
 #include "node/node_metrics.h"
+#include "node/saturation_monitor.h"
 #include "node/segment_skip.h"
 #include "node/undecided_parts.h"
 #include "query/local_lookups.h"
@@ -38,8 +39,10 @@ namespace {
 constexpr Backoff kRegistrationBackoff(30ms, 600ms);
 constexpr double kRegistrationJitter = 2.0 / 3;
 // With the drain delay and 2 s for ReplicaSet::StopReplicas, these are Node::kMaxStopDuration.
-constexpr Duration kHttpDrainTimeout = 5s;
+constexpr Duration kMaxHttpDrainDuration = 60s;
 constexpr Duration kRpcDrainTimeout = 2s;
+// Counts from the last progress of an upload or an export.
+constexpr Duration kHttpDrainTimeout = 5s;
 
 struct RecoveredDirectory {
   std::shared_ptr<DataDirectory> directory;
@@ -169,8 +172,14 @@ class Node::Implementation {
     TaskGroup http_drain_and_handover;
     if (gateway_) http_drain_and_handover.Spawn(gateway_->Drain());
     http_drain_and_handover.Spawn(replicas_.HandOverRoles());
-    if (!co_await http_drain_and_handover.WaitForAll(clock, clock.GetTime() + kHttpDrainTimeout)) {
+    const TimePoint final_deadline = clock.GetTime() + kMaxHttpDrainDuration;
+    for (TimePoint deadline = clock.GetTime() + kHttpDrainTimeout;
+         !co_await http_drain_and_handover.WaitForAll(clock, deadline);) {
+      if (gateway_)
+        deadline = std::min(final_deadline, gateway_->GetTransferTime() + kHttpDrainTimeout);
+      if (deadline > clock.GetTime()) continue;
       LogWarning("stopping before the HTTP requests or the role handover have finished");
+      break;
     }
     TaskGroup rpc_drain;
     rpc_drain.Spawn(server_.Drain());
@@ -190,10 +199,28 @@ class Node::Implementation {
            !context_->slowness->IsOnProbation();
   }
 
+  OverloadCounts GetOverloadCounts() const {
+    OverloadCounts counts{};
+    counts[proto::SATURATED_RESOURCE_EVENT_LOOP] = server_.GetLookupQueue().GetOverloadCount();
+    counts[proto::SATURATED_RESOURCE_DISK_READS] = queries_.GetDiskOverloadCount();
+    if (gateway_) {
+      const RequestAdmission& admission = gateway_->GetAdmission();
+      counts[proto::SATURATED_RESOURCE_CLUSTER_WRITES] =
+          admission.GetWriteQueue().GetOverloadCount();
+      counts[proto::SATURATED_RESOURCE_EVENT_LOOP] += admission.GetLookupQueue().GetOverloadCount();
+    }
+    if (context_) {
+      counts[proto::SATURATED_RESOURCE_SHARD_WRITER] = context_->counters.queue_refusal_count;
+      counts[proto::SATURATED_RESOURCE_MERGES] = context_->counters.merge_backlog_refusal_count;
+    }
+    return counts;
+  }
+
   Task<> AddMetrics(MetricSet& metrics) {
     if (context_) AddStorageMetrics(*context_, replicas_, metrics);
     relay_.AddMetrics(metrics);
     queries_.AddMetrics(metrics);
+    AddOverloadMetrics(GetOverloadCounts(), metrics);
     for (const MetricSource& add_metrics : options_.metric_sources) co_await add_metrics(metrics);
   }
 
@@ -329,6 +356,7 @@ class Node::Implementation {
     heartbeat.set_stored_retention_revision(keeper_.GetStored().topology().retention().revision());
     proto::HealthReport& health = *heartbeat.mutable_health();
     link_monitor_->FillReport(health);
+    saturation_.FillReport(GetOverloadCounts(), runtime_.clock.GetTime(), health);
     context_->slowness->FillReport(health);
     disk_probe_->FillReport(heartbeat.disk().is_full(), health);
     context_->is_disk_failed = !health.disk_error().empty();
@@ -474,6 +502,7 @@ class Node::Implementation {
   RpcServer server_;
   std::optional<Gateway> gateway_;
   std::optional<TrafficReporter> traffic_reporter_;
+  SaturationMonitor saturation_;
   TaskScope tasks_;
 };
 

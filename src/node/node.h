@@ -50,7 +50,7 @@ struct NodeOptions {
 class Node {
  public:
   // With the default drain_delay.
-  static constexpr Duration kMaxStopDuration = NodeOptions::kDefaultDrainDelay + 9s;
+  static constexpr Duration kMaxStopDuration = NodeOptions::kDefaultDrainDelay + 64s;
 
   // on_fatal_error is called at most once, if the process must exit, or with kAborted if it must
   // start again. It must not destroy this.

@@ -114,7 +114,7 @@ QueryService::QueryTask<Query> QueryService::RunLookup(Query query, bool has_par
   // A slow caller waits without a slot, so that it delays no other.
   for (const TimePoint deadline = runtime_.clock.GetTime() + kSendQueueTimeout;
        co_await WaitForSendQueue(caller, deadline);) {
-    CO_ASSIGN_OR_RETURN(const JobQueue::Slot slot, co_await large_lookups_.AcquireSlot());
+    CO_ASSIGN_OR_RETURN(const auto ticket, co_await large_lookups_.Acquire());
     if (caller.GetQueuedByteCount() >= kMaxSendQueueBytes) continue;
     co_return co_await RunJob(lookup_jobs_, Lane::kRead, kLookupTimeout, std::move(query));
   }
@@ -131,12 +131,13 @@ Task<bool> QueryService::WaitForSendQueue(const RpcServer::Caller& caller, TimeP
 }
 
 template <typename Query>
-QueryService::QueryTask<Query> QueryService::RunJob(JobQueue& queue, Lane lane, Duration timeout,
-                                                    Query query, size_t max_result_bytes) {
+QueryService::QueryTask<Query> QueryService::RunJob(AdmissionQueue& queue, Lane lane,
+                                                    Duration timeout, Query query,
+                                                    size_t max_result_bytes) {
   ReadContext context = ReadContext::ForWorker();
   context.max_result_bytes = max_result_bytes;
   context.SetDeadline(runtime_.clock, runtime_.clock.GetTime() + timeout);
-  CO_ASSIGN_OR_RETURN(const JobQueue::Slot slot, co_await queue.AcquireSlot());
+  CO_ASSIGN_OR_RETURN(const auto ticket, co_await queue.Acquire());
   auto [result, final_context] =
       co_await RunOnWorker(runtime_.workers, lane, [context, query = std::move(query)]() mutable {
         auto query_result = CatchExceptions([&] { return query(context); });

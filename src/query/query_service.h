@@ -2,13 +2,13 @@
 
 #include <functional>
 
-#include "query/job_queue.h"
 #include "query/lookup.h"
 #include "query/match_index.h"
 #include "query/query_scheduler.h"
 #include "query/scan.h"
 #include "query/snapshot_provider.h"
 #include "rpc/rpc_server.h"
+#include "runtime/admission_queue.h"
 
 namespace waybill {
 
@@ -20,6 +20,7 @@ class QueryService {
   static constexpr size_t kMaxScanJobCount = 16;
   // Below the read lane's thread count, so that a live transfer always finds a thread.
   static constexpr size_t kLookupSlotCount = 8;
+  static constexpr size_t kScanSlotCount = 4;
   // A lookup with more bytes of rows starts again, in one of kLargeLookupSlotCount slots.
   static constexpr size_t kMaxSmallResponseBytes = kMiB;
   static constexpr size_t kLargeLookupSlotCount = 2;
@@ -28,6 +29,7 @@ class QueryService {
 
   void AddMethods(RpcServer& server);
   void AddMetrics(MetricSet& metrics) const { scheduler_.AddMetrics(metrics); }
+  uint64_t GetDiskOverloadCount() const { return lookup_jobs_.GetOverloadCount(); }
   // observer receives the time that each timeline lookup took to read its parts.
   void SetLookupObserver(std::function<void(Duration)> observer) {
     lookup_observer_ = std::move(observer);
@@ -58,7 +60,7 @@ class QueryService {
   template <typename Query>
   QueryTask<Query> RunLookup(Query query, bool has_part_files, RpcServer::Caller caller);
   template <typename Query>
-  QueryTask<Query> RunJob(JobQueue& queue, Lane lane, Duration timeout, Query query,
+  QueryTask<Query> RunJob(AdmissionQueue& queue, Lane lane, Duration timeout, Query query,
                           size_t max_result_bytes = SIZE_MAX);
   // Returns false if the caller's connection still has a backlog of responses at deadline.
   Task<bool> WaitForSendQueue(const RpcServer::Caller& caller, TimePoint deadline);
@@ -83,10 +85,12 @@ class QueryService {
 
   Runtime& runtime_;
   SnapshotProvider& snapshots_;
-  JobQueue lookup_jobs_{runtime_.clock, kLookupSlotCount, kMaxLookupJobCount, kLookupTimeout / 10};
-  JobQueue large_lookups_{runtime_.clock, kLargeLookupSlotCount, kMaxLookupJobCount,
-                          kLookupTimeout / 5};
-  JobQueue scan_jobs_{runtime_.clock, 4, kMaxScanJobCount, kExportPageTimeout / 10};
+  AdmissionQueue lookup_jobs_{runtime_.clock, "the disk", kLookupSlotCount, kLookupTimeout / 4,
+                              kMaxLookupJobCount - kLookupSlotCount};
+  AdmissionQueue large_lookups_{runtime_.clock, "the memory for large responses",
+                                kLargeLookupSlotCount, kLookupTimeout / 2, kMaxLookupJobCount};
+  AdmissionQueue scan_jobs_{runtime_.clock, "the disk", kScanSlotCount, kExportPageTimeout / 5,
+                            kMaxScanJobCount - kScanSlotCount};
   QueryScheduler scheduler_{runtime_};
   std::shared_ptr<MatchIndexCache> match_indexes_ = std::make_shared<MatchIndexCache>();
   std::function<void(Duration)> lookup_observer_;

@@ -45,8 +45,9 @@ class Replica {
                                               HashRange hash_range, TimeRange time_range) const;
   void ReportReadError(PartId id, const Status& error) { reconciler_.ReportReadError(id, error); }
 
-  Task<StatusOr<proto::WriteResponse>> HandleWrite(proto::WriteRequest request) {
-    return writer_.HandleWrite(std::move(request));
+  Task<StatusOr<proto::WriteResponse>> HandleWrite(proto::WriteRequest request,
+                                                   RpcServer::Caller caller) {
+    return writer_.HandleWrite(std::move(request), std::move(caller));
   }
   // Waits briefly while ShardState::IsUnconfirmed.
   Task<Status> WaitUntilConfirmed();

@@ -29,8 +29,7 @@ ReplicaSet::~ReplicaSet() {
 }
 
 void ReplicaSet::AddMethods(RpcServer& server) {
-  server.AddMethod(kWriteMethod,
-                   [this](proto::WriteRequest request) { return HandleWrite(std::move(request)); });
+  server.AddMethod(kWriteMethod, std::bind_front(&ReplicaSet::HandleWrite, this));
   server.AddMethod(kListPartsMethod, [this](proto::ListPartsRequest request) {
     return HandleListParts(std::move(request));
   });
@@ -201,7 +200,8 @@ void ReplicaSet::ReportReadError(PartId id, const Status& error) {
   }
 }
 
-Task<StatusOr<proto::WriteResponse>> ReplicaSet::HandleWrite(proto::WriteRequest request) {
+Task<StatusOr<proto::WriteResponse>> ReplicaSet::HandleWrite(proto::WriteRequest request,
+                                                             RpcServer::Caller caller) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica,
                       FindReplica(FromProto(request.hash_range())));
   // An acknowledged event that is not restored yet would be counted as new.
@@ -211,7 +211,7 @@ Task<StatusOr<proto::WriteResponse>> ReplicaSet::HandleWrite(proto::WriteRequest
   if (replica->GetState().IsUnconfirmed() && !request.is_restore()) {
     CO_RETURN_IF_ERROR(co_await replica->WaitUntilConfirmed());
   }
-  co_return co_await replica->HandleWrite(std::move(request));
+  co_return co_await replica->HandleWrite(std::move(request), std::move(caller));
 }
 
 Task<StatusOr<proto::ListPartsResponse>> ReplicaSet::HandleListParts(

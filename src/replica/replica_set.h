@@ -70,7 +70,8 @@ class ReplicaSet : public SnapshotProvider {
   // Briefly waits for a topology that is known to exist.
   Task<> WaitForTopology(LogIndex version);
 
-  Task<StatusOr<proto::WriteResponse>> HandleWrite(proto::WriteRequest request);
+  Task<StatusOr<proto::WriteResponse>> HandleWrite(proto::WriteRequest request,
+                                                   RpcServer::Caller caller);
   Task<StatusOr<proto::ListPartsResponse>> HandleListParts(proto::ListPartsRequest request);
   Task<StatusOr<proto::NodeStatusResponse>> HandleNodeStatus() const;
   Task<StatusOr<proto::PauseCommitsResponse>> HandlePauseCommits(

@@ -11,9 +11,10 @@ constexpr size_t kMaxBypassCount = 2;
 
 }  // namespace
 
-std::optional<AdmissionQueue::Ticket> AdmissionQueue::TryAcquire(size_t cost) {
+std::optional<AdmissionQueue::Ticket> AdmissionQueue::TryAcquire(AdmissionRequest request) {
   if (!HasRoom()) return std::nullopt;
-  return MakeTicket(std::max<size_t>(cost, 1));
+  request.cost = std::max<size_t>(request.cost, 1);
+  return MakeTicket(request);
 }
 
 Status AdmissionQueue::CheckCapacity(const AdmissionRequest& request) {
@@ -21,29 +22,27 @@ Status AdmissionQueue::CheckCapacity(const AdmissionRequest& request) {
   // The first waiter of a flow is next in its turn, so others cannot cause its refusal.
   const auto flow = flows_.find(request.flow_id);
   if (flow == flows_.end()) return OkStatus();
+  if (waiters_.size() >= max_waiter_count_) return Refuse();
   const uint64_t flow_cost = flow->second.last_tag - std::min(flow->second.last_tag, admitted_tag_);
   const uint64_t earlier_cost = std::min<uint64_t>(flow_cost * flows_.size(), waiting_cost_);
   // Little's law. The margin of two makes a refusal after the wait rare.
-  const auto expected_wait = GetHoldTime() * (double(earlier_cost + request.cost) /
-                                              double(std::max(capacity_, used_capacity_)));
+  const auto expected_wait = mean_hold_time_ * (double(earlier_cost + request.cost) /
+                                                double(std::max(capacity_, used_capacity_)));
   return 2 * expected_wait <= GetMaxWait() ? OkStatus() : Refuse();
 }
 
 Task<StatusOr<AdmissionQueue::Ticket>> AdmissionQueue::Acquire(AdmissionRequest request) {
   request.cost = std::max<size_t>(request.cost, 1);
   CO_RETURN_IF_ERROR(CheckCapacity(request));
-  if (HasRoom()) co_return MakeTicket(request.cost);
-  // A light flow does not wait for a release, unless the resource is too slow for one more request.
-  if (!waiters_.empty() && !flows_.contains(request.flow_id) && bypass_count_ < kMaxBypassCount &&
-      2 * GetHoldTime() <= max_delay_) {
-    ++bypass_count_;
-    co_return MakeTicket(0);
+  if (HasRoom()) co_return MakeTicket(request);
+  if (!flows_.contains(request.flow_id) && CanBypass(request)) {
+    co_return MakeTicket(request, /*is_bypass=*/true);
   }
 
   Flow& flow = flows_[request.flow_id];
   ++flow.waiter_count;
   flow.last_tag = std::max(flow.last_tag, admitted_tag_) + request.cost;
-  Waiter waiter{request.cost};
+  Waiter waiter{request};
   const auto position = waiters_.emplace(flow.last_tag, &waiter);
   waiting_cost_ += request.cost;
   const absl::Cleanup leave_queue = [&] {
@@ -53,9 +52,10 @@ Task<StatusOr<AdmissionQueue::Ticket>> AdmissionQueue::Acquire(AdmissionRequest 
     waiters_.erase(position);
     waiting_cost_ -= request.cost;
   };
-  co_await waiter.admitted.WaitUntil(clock_,
-                                     std::min(request.deadline, clock_.GetTime() + GetMaxWait()));
+  const TimePoint start_time = clock_.GetTime();
+  co_await waiter.admitted.WaitUntil(clock_, std::min(request.deadline, start_time + GetMaxWait()));
   if (!waiter.ticket || request.deadline <= clock_.GetTime()) co_return Refuse();
+  overload_count_ += clock_.GetTime() - start_time > max_delay_ / 10;
   co_return std::move(*waiter.ticket);
 }
 
@@ -65,9 +65,12 @@ void AdmissionQueue::SetCapacity(size_t capacity) {
   AdmitWaiters();
 }
 
-// A stalled resource releases no ticket, so the time without progress counts too.
-Duration AdmissionQueue::GetHoldTime() const {
-  return std::max(mean_hold_time_, clock_.GetTime() - progress_time_);
+// A light flow does not wait for a heavy one's release. A resource that is near its maximum delay
+// has room only for a request that adds little.
+bool AdmissionQueue::CanBypass(const AdmissionRequest& request) const {
+  return bypass_count_ < kMaxBypassCount &&
+         (request.flow_id != last_flow_id_ || !waiters_.empty()) &&
+         (2 * mean_hold_time_ <= max_delay_ || IsCheap(request));
 }
 
 // If the resource is slower than max_delay_, only new requests can finish before their timeouts.
@@ -75,37 +78,50 @@ Duration AdmissionQueue::GetMaxWait() const {
   return std::max(max_delay_ - mean_hold_time_, max_delay_ / 16);
 }
 
-AdmissionQueue::Ticket AdmissionQueue::MakeTicket(size_t cost) {
+AdmissionQueue::Ticket AdmissionQueue::MakeTicket(const AdmissionRequest& request, bool is_bypass) {
   Ticket ticket;
   ticket.queue_ = this;
-  ticket.cost_ = cost;
-  ticket.start_time_ = progress_time_ = clock_.GetTime();
-  used_capacity_ += cost;
+  ticket.start_time_ = clock_.GetTime();
+  if (is_bypass) {
+    ++bypass_count_;
+  } else {
+    ticket.cost_ = request.cost;
+    used_capacity_ += request.cost;
+    last_flow_id_ = request.flow_id;
+  }
   return ticket;
 }
 
 void AdmissionQueue::ReleaseTicket(const Ticket& ticket) {
   WAYBILL_CHECK(used_capacity_ >= ticket.cost_);
   used_capacity_ -= ticket.cost_;
-  if (ticket.cost_ == 0) --bypass_count_;
-  progress_time_ = clock_.GetTime();
-  mean_hold_time_ += (progress_time_ - ticket.start_time_ - mean_hold_time_) / 8;
+  mean_hold_time_ += (clock_.GetTime() - ticket.start_time_ - mean_hold_time_) / 8;
   AdmitWaiters();
+  if (ticket.cost_ > 0) return;
+  --bypass_count_;
+  const auto position = std::ranges::find_if(waiters_, [this](const auto& entry) {
+    return entry.second->request.flow_id != last_flow_id_ && IsCheap(entry.second->request);
+  });
+  if (position != waiters_.end()) AdmitWaiter(position, /*is_bypass=*/true);
 }
 
 void AdmissionQueue::AdmitWaiters() {
   while (!waiters_.empty() && used_capacity_ < capacity_) {
-    const auto [tag, waiter] = *waiters_.begin();
-    waiters_.erase(waiters_.begin());
-    admitted_tag_ = tag;
-    waiting_cost_ -= waiter->cost;
-    waiter->ticket = MakeTicket(waiter->cost);
-    waiter->admitted.NotifyAll();
+    admitted_tag_ = waiters_.begin()->first;
+    AdmitWaiter(waiters_.begin(), /*is_bypass=*/false);
   }
 }
 
+void AdmissionQueue::AdmitWaiter(WaiterMap::iterator position, bool is_bypass) {
+  Waiter& waiter = *position->second;
+  waiters_.erase(position);
+  waiting_cost_ -= waiter.request.cost;
+  waiter.ticket = MakeTicket(waiter.request, is_bypass);
+  waiter.admitted.NotifyAll();
+}
+
 Status AdmissionQueue::Refuse() {
-  ++refusal_count_;
+  ++overload_count_;
   return MakeRefusal(ErrorReason::kOverloaded,
                      "too many requests wait for {}: waiter_count={} service_time_ms={}", resource_,
                      waiters_.size(), mean_hold_time_ / 1ms);

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <bit>
 #include <map>
 #include <optional>
 #include <string_view>
@@ -16,6 +17,9 @@ struct AdmissionRequest {
   uint64_t flow_id = 0;  // Requests with one id are served in order, and share one fair share.
   TimePoint deadline = TimePoint::max();
 };
+
+// Requests of very different sizes come from different programs, or from a backfill.
+constexpr uint64_t GetSizeClass(size_t size) { return std::bit_width(size) / 2; }
 
 // The queue in front of one resource; see docs/routing.md. Requests wait here, where they cost
 // nothing, and one that would wait too long is refused on arrival. Event loop thread only.
@@ -47,13 +51,18 @@ class AdmissionQueue {
   // resource is a literal that completes "too many requests wait for ...". A request is admitted
   // while less than capacity is in use, whatever its cost. max_delay bounds its wait plus the time
   // for which tickets are held.
-  AdmissionQueue(Clock& clock, std::string_view resource, size_t capacity, Duration max_delay)
-      : clock_(clock), resource_(resource), capacity_(capacity), max_delay_(max_delay) {}
+  AdmissionQueue(Clock& clock, std::string_view resource, size_t capacity, Duration max_delay,
+                 size_t max_waiter_count = 8192)
+      : clock_(clock),
+        resource_(resource),
+        capacity_(capacity),
+        max_delay_(max_delay),
+        max_waiter_count_(max_waiter_count) {}
   AdmissionQueue(const AdmissionQueue&) = delete;
   AdmissionQueue& operator=(const AdmissionQueue&) = delete;
 
-  // Succeeds if Acquire would not wait.
-  std::optional<Ticket> TryAcquire(size_t cost = 1);
+  // Succeeds if the resource has room, whatever the deadline.
+  std::optional<Ticket> TryAcquire(AdmissionRequest request = {});
   // Fails only with a refusal whose reason is kOverloaded.
   Task<StatusOr<Ticket>> Acquire(AdmissionRequest request = {});
   // Returns the refusal that Acquire would give at once, or OK.
@@ -63,39 +72,44 @@ class AdmissionQueue {
   size_t GetCapacity() const { return capacity_; }
   size_t GetUsedCapacity() const { return used_capacity_; }
   size_t GetWaiterCount() const { return waiters_.size(); }
-  uint64_t GetRefusalCount() const { return refusal_count_; }
+  // The requests that were refused, or have waited for a tenth of max_delay.
+  uint64_t GetOverloadCount() const { return overload_count_; }
 
  private:
   struct Waiter {
-    size_t cost;
+    AdmissionRequest request;
     std::optional<Ticket> ticket;
     Signal admitted;
   };
+  using WaiterMap = std::multimap<uint64_t, Waiter*>;
   struct Flow {
     uint64_t last_tag = 0;
     size_t waiter_count = 0;
   };
 
   bool HasRoom() const { return waiters_.empty() && used_capacity_ < capacity_; }
-  Duration GetHoldTime() const;
+  bool IsCheap(const AdmissionRequest& request) const { return 8 * request.cost <= used_capacity_; }
+  bool CanBypass(const AdmissionRequest& request) const;
   Duration GetMaxWait() const;
-  Ticket MakeTicket(size_t cost);
+  Ticket MakeTicket(const AdmissionRequest& request, bool is_bypass = false);
   void ReleaseTicket(const Ticket& ticket);
   void AdmitWaiters();
+  void AdmitWaiter(WaiterMap::iterator position, bool is_bypass);
   Status Refuse();
 
   Clock& clock_;
   const std::string_view resource_;
   size_t capacity_;
   const Duration max_delay_;
+  const size_t max_waiter_count_;
   size_t used_capacity_ = 0;
   size_t bypass_count_ = 0;
   Duration mean_hold_time_{};
-  TimePoint progress_time_;  // Of the last admission or release.
-  uint64_t refusal_count_ = 0;
+  uint64_t last_flow_id_ = 0;  // Of the last ticket within the capacity.
+  uint64_t overload_count_ = 0;
   // Self-clocked fair queueing: a waiter's tag is its cost plus the tag of its predecessor in the
   // flow, or of the last admitted waiter.
-  std::multimap<uint64_t, Waiter*> waiters_;
+  WaiterMap waiters_;
   absl::flat_hash_map<uint64_t, Flow> flows_;  // Those with a waiter.
   uint64_t admitted_tag_ = 0;
   size_t waiting_cost_ = 0;

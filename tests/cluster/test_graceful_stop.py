@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import signal
+import time
 
 import pytest
 
@@ -126,3 +127,22 @@ def test_stopping_writers_and_appenders_causes_no_error_and_no_quarantine(cluste
     exchanges += [exchange for read in load.history.reads for exchange in read.exchanges]
     assert [entry for entry in exchanges if entry.status_code in RETRYABLE_STATUS_CODES] == []
     assert {node["quarantined_parts"] for node in cluster.get_status()["nodes"]} == {0}
+
+
+@pytest.mark.soak
+def test_long_upload_outlasts_the_stop_of_its_node(cluster):
+    def generate_body():
+        cluster.send_signal(signal.SIGTERM, "node-0")
+        for _ in range(15):
+            yield encode_ndjson(make_batch(1)).encode()
+            time.sleep(1)
+
+    status_code = None
+    with contextlib.closing(cluster.get_api("node-0").open_connection()) as connection:
+        connection.request("GET", "/healthz")
+        connection.getresponse().read()
+        with contextlib.suppress(ConnectionError):
+            headers = {"Content-Type": NDJSON_CONTENT_TYPE}
+            connection.request("POST", "/v1/events", generate_body(), headers)
+            status_code = connection.getresponse().status
+    assert status_code == 200

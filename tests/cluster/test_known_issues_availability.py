@@ -1,11 +1,5 @@
 """Open bugs beside absent nodes. See docs/known-issues.md."""
 
-import contextlib
-import signal
-import time
-
-from harness.api import NDJSON_CONTENT_TYPE
-from harness.events import encode_ndjson, make_batch
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.waiting import wait_until
 
@@ -28,23 +22,3 @@ def test_two_of_four_replicas_serve_after_a_restart_of_all_coordinators(new_clus
             "a strong read",
             TIMEOUT_SECONDS,
         )
-
-
-@mark_known_issue("a stopping node gives its requests 5 s, even if they make progress")
-def test_long_upload_outlasts_the_stop_of_its_node(cluster):
-    def generate_body():
-        cluster.send_signal(signal.SIGTERM, "node-0")
-        for _ in range(15):
-            yield encode_ndjson(make_batch(1)).encode()
-            time.sleep(1)
-
-    status_code = None
-    with contextlib.closing(cluster.get_api("node-0").open_connection()) as connection:
-        connection.request("GET", "/healthz")
-        connection.getresponse().read()
-        with contextlib.suppress(ConnectionError):
-            headers = {"Content-Type": NDJSON_CONTENT_TYPE}
-            connection.request("POST", "/v1/events", generate_body(), headers)
-            status_code = connection.getresponse().status
-    with expect_known_issue():
-        assert status_code == 200

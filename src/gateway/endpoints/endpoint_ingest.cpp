@@ -198,7 +198,9 @@ EndpointResult IngestEvents(EndpointCall& call) {
   }
   if (result.was_refused) co_return result.error;
   CountEvents(*batch, result, call.metrics);
+  const TimePoint confirmation_time = result.last_confirmation_time;
   ServerResponse response = MakeIngestResponse(call.cluster_id, options, *batch, std::move(result));
+  if (confirmation_time != TimePoint::max()) response.confirmation_time = confirmation_time;
   response.reservation = reservation;  // The events are saved, so a 429 must not replace it.
   co_return response;
 }

@@ -21,12 +21,6 @@ struct WriteOptions {
   Duration slow_commit_threshold = 100ms;
   // A group takes no more requests once it has this many bytes of rows.
   size_t max_group_bytes = 8 * kMiB;
-  // Requests beyond this many waiting bytes are refused.
-  size_t max_queued_bytes = 32 * kMiB;
-  // The limit instead while a request has waited for max_queue_delay. A longer queue would only
-  // turn quick refusals into timeouts.
-  size_t max_delayed_bytes = 8 * kMiB;
-  Duration max_queue_delay = 500ms;
   // Writes are refused while this many insert parts wait for their first merge.
   size_t max_unmerged_parts = 4000;
   // Work on more rows than this moves from the event loop to a worker.

@@ -21,8 +21,6 @@ constexpr Duration kConfirmTimeout = 500ms;
 constexpr Duration kClientIdleDelay = 1s;
 constexpr Duration kRateInterval = 250ms;
 constexpr size_t kMaxInlineBytes = 256 * kKiB;
-// Less than this leaves the groups far from full, so a slow commit is then no sign of overload.
-constexpr size_t kMinBacklogBytes = 2 * kMiB;
 
 // A slow writer's refusal can bring a request here before its announcement arrives. A forward would
 // then cross the slow link four times, so it is worth waiting one round trip first.
@@ -42,9 +40,12 @@ Writer::Writer(NodeContext& context, ShardState& state, CoordinatorSession& sess
       state_(state),
       peers_(peers),
       checker_(context, state, session, peers, reconciler),
-      committer_(context, state, session, peers, checker_) {}
+      committer_(context, state, session, peers, checker_),
+      queue_(context.runtime.clock, "the shard's writer", 2 * context.options.write.max_group_bytes,
+             kCommitTimeout / 2) {}
 
-Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest request) {
+Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest request,
+                                                         RpcServer::Caller caller) {
   peers_.UpdateStanding();
   NodeId writer = peers_.ChooseWriter();
   if (writer != context_.node_id && !request.is_first_attempt() && request.hop_count() == 0) {
@@ -71,8 +72,9 @@ Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest req
     }
     request.set_hop_count(request.hop_count() + 1);
     const std::string address(peers_.GetRecipient(*peer).address);
-    auto response = co_await context_.rpc.Call(kWriteMethod, peers_.GetRecipient(*peer), request,
-                                               kForwardTimeout);
+    auto response = co_await context_.rpc.Call(
+        kWriteMethod, peers_.GetRecipient(*peer), request,
+        std::min(kForwardTimeout, caller.GetDeadline() - context_.GetTime()));
     writer = peers_.ChooseWriter();
     if (response.ok()) co_return response;
     if (writer != context_.node_id) {
@@ -83,49 +85,33 @@ Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest req
   }
   CO_RETURN_IF_ERROR(peers_.CheckCanCommit());
   const size_t byte_count = request.rows().size();
-  CO_RETURN_IF_ERROR(annotate_error(CheckCapacity(byte_count)));
-  const size_t large_byte_count = byte_count > kMaxInlineBytes ? byte_count : 0;
+  CO_RETURN_IF_ERROR(annotate_error(CheckMergeBacklog()));
   admitted_bytes_ += byte_count;
-  large_request_bytes_ += large_byte_count;
-  const bool has_backlog = GetQueuedBytes() >= kMinBacklogBytes;
   const auto admission = admission_times_.insert(admission_times_.end(), context_.GetTime());
   if (!request.is_background()) client_write_time_ = *admission;
-  auto response = co_await WriteRows(request);
+  auto response = co_await WriteRows(request, caller);
   if (response.ok() && request.is_background()) {
     response->set_has_client_writes(client_write_time_ > *admission - kClientIdleDelay);
   }
-  if (response.ok() && !has_backlog) {
+  if (response.ok() && queue_.GetWaiterCount() == 0) {
     response->set_service_time_us((context_.GetTime() - *admission) / 1us);
+  }
+  if (GetReason(response.status()) == ErrorReason::kOverloaded &&
+      GetWriteOutcome(response.status()) == WriteOutcome::kNotApplied) {
+    ++context_.counters.queue_refusal_count;
+    // In the words that a gateway of release 3 expects.
+    response = MakeRefusal(ErrorReason::kOverloaded, "shard {} has {} bytes of writes waiting",
+                           state_.GetShardId(), admitted_bytes_);
   }
   monitor_.RecordResult(response.status());
   admission_times_.erase(admission);
   admitted_bytes_ -= byte_count;
-  large_request_bytes_ -= large_byte_count;
   if (!response.ok()) co_return annotate_error(response.status());
   response->set_was_repeated(has_lost_reply);
   co_return response;
 }
 
-// A backfill has its own limit, so that it cannot cause the refusal of other writes.
-size_t Writer::GetQueuedBytes() const {
-  return admitted_bytes_ - std::min(admitted_bytes_, checker_.GetBackfillByteCount());
-}
-
-Status Writer::CheckCapacity(size_t byte_count) const {
-  const WriteOptions& options = context_.options.write;
-  const bool is_delayed = !admission_times_.empty() &&
-                          context_.GetTime() - admission_times_.front() > options.max_queue_delay;
-  size_t max_byte_count = is_delayed ? options.max_delayed_bytes : options.max_queued_bytes;
-  // Large requests must not lock out the small shares of batches that span all shards.
-  if (byte_count <= kMaxInlineBytes) {
-    max_byte_count = std::max(max_byte_count, large_request_bytes_ + options.max_delayed_bytes);
-  }
-  const size_t queued_bytes = GetQueuedBytes();
-  if (queued_bytes > 0 && queued_bytes + byte_count > max_byte_count) {
-    ++context_.counters.queue_refusal_count;
-    return MakeRefusal(ErrorReason::kOverloaded, "shard {} has {} bytes of writes waiting",
-                       state_.GetShardId(), admitted_bytes_);
-  }
+Status Writer::CheckMergeBacklog() const {
   if (state_.IsMergeBacklogFull()) {
     const PartIndex& index = state_.GetIndex();
     ++context_.counters.merge_backlog_refusal_count;
@@ -136,15 +122,20 @@ Status Writer::CheckCapacity(size_t byte_count) const {
   return OkStatus();
 }
 
-Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& request) {
+Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& request,
+                                                       const RpcServer::Caller& caller) {
+  const size_t byte_count = request.rows().size();
+  const AdmissionRequest admission{byte_count, request.is_live() + 2 * GetSizeClass(byte_count),
+                                   caller.GetDeadline()};
+  CO_RETURN_IF_ERROR(queue_.CheckCapacity(admission));
   const TimePoint arrival_time = context_.GetTime();
-  const bool is_small = request.rows().size() <= kMaxInlineBytes;
+  const bool is_small = byte_count <= kMaxInlineBytes;
   const bool is_idle = RecordWrites(std::max(1, request.segments_size()));
   std::vector<RowBatch::Segment> segments;
   for (const proto::WriteSegment& segment : request.segments()) {
     segments.push_back({segment.write_id(), segment.byte_count()});
   }
-  if (segments.empty()) segments.push_back({request.write_id(), request.rows().size()});
+  if (segments.empty()) segments.push_back({request.write_id(), byte_count});
   auto parse = [rows = std::move(*request.mutable_rows()), versions = request.order_versions(),
                 segments = std::move(segments), hash_range = state_.GetHashRange()]() mutable {
     return RowBatch::Parse(std::move(rows), hash_range, {versions.data(), size_t(versions.size())},
@@ -159,11 +150,21 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
   const size_t segment_count = batch->GetSegments().size();
   LogIndex checked_version = 0;
   std::optional<TimePoint> deadline;
+  AdmissionQueue::Ticket ticket;
   StatusOr<GroupCommitter::InsertedCounts> inserted_counts = MakeWouldBlockError();
   while (IsWouldBlock(inserted_counts.status())) {
-    CO_RETURN_IF_ERROR(co_await checker_.CheckBatch(batch, checked_version, request.is_live()));
-    // Counted from here, so that a long first check is not wasted.
-    if (!deadline) deadline = context_.GetTime() + kCommitTimeout;
+    const Status status = co_await checker_.CheckBatch(batch, checked_version, request.is_live(),
+                                                       caller.GetDeadline());
+    // The rows of a repeated check may be in a part that has lost.
+    CO_RETURN_IF_ERROR(deadline ? WithOutcome(status, WriteOutcome::kUnknown) : status);
+    if (!deadline && !batch->GetRows().empty()) {
+      CO_ASSIGN_OR_RETURN(ticket, co_await queue_.Acquire(admission));
+      if (caller.IsExpired(context_.GetTime())) {
+        co_return MakeRefusal(ErrorReason::kOverloaded, "the caller has stopped waiting");
+      }
+      // Counted from here, so that a long first check is not wasted.
+      deadline = std::min(context_.GetTime() + kCommitTimeout, caller.GetDeadline());
+    }
     if (batch->GetRows().empty()) {
       inserted_counts = GroupCommitter::InsertedCounts(segment_count);
     } else {

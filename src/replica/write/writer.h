@@ -4,6 +4,7 @@
 
 #include "replica/write/group_committer.h"
 #include "replica/write/write_monitor.h"
+#include "rpc/rpc_server.h"
 
 namespace waybill {
 
@@ -21,15 +22,16 @@ class Writer {
   GroupCommitter& GetCommitter() { return committer_; }
   size_t GetAdmittedBytes() const { return admitted_bytes_; }
 
-  Task<StatusOr<proto::WriteResponse>> HandleWrite(proto::WriteRequest request);
+  Task<StatusOr<proto::WriteResponse>> HandleWrite(proto::WriteRequest request,
+                                                   RpcServer::Caller caller);
 
   // Succeeds once this replica durably holds every row of request.version within its ranges.
   Task<Status> WaitUntilRowsHeld(proto::ConfirmRowsRequest request);
 
  private:
-  size_t GetQueuedBytes() const;
-  Status CheckCapacity(size_t byte_count) const;
-  Task<StatusOr<proto::WriteResponse>> WriteRows(proto::WriteRequest& request);
+  Status CheckMergeBacklog() const;
+  Task<StatusOr<proto::WriteResponse>> WriteRows(proto::WriteRequest& request,
+                                                 const RpcServer::Caller& caller);
   // Returns WriteResponse::is_idle.
   bool RecordWrites(size_t write_count);
   Status CheckCutoff(const RowBatch& batch) const;
@@ -45,12 +47,12 @@ class Writer {
   PeerGroup& peers_;
   DuplicateChecker checker_;
   GroupCommitter committer_;
+  AdmissionQueue queue_;  // In front of committer_.
   TimePoint client_write_time_ = TimePoint::min();
   TimePoint rate_interval_end_ = TimePoint::min();
   size_t write_count_ = 0;  // In the interval that ends then.
   size_t previous_write_count_ = 0;
   size_t admitted_bytes_ = 0;
-  size_t large_request_bytes_ = 0;        // Part of admitted_bytes_.
   std::list<TimePoint> admission_times_;  // Of the requests in progress, oldest first.
   WriteMonitor monitor_{context_, state_, peers_, admission_times_};
   TaskScope tasks_;

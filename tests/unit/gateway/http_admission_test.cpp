@@ -13,11 +13,22 @@ class HttpAdmissionTest : public testing::Test {
  protected:
   HttpAdmissionTest() {
     WAYBILL_CHECK(server_.Listen("server:80").ok());
-    for (int count = 0; count < 4; ++count) {
-      Connect().SendBytes(FormatPostRequest("/v1/events", std::string(kMiB, 'x')));
+    // The first round shows how long a batch takes.
+    FillLimit();
+    world_.RunFor(90ms);
+    ReleaseBatches();
+    world_.RunFor(1ms);
+    is_released_ = false;
+    FillLimit();
+  }
+
+  void FillLimit() {
+    const AdmissionQueue& queue = server_.GetContext().admission.GetWriteQueue();
+    while (queue.GetUsedCapacity() < queue.GetCapacity()) {
+      Connect().SendBytes(FormatPostRequest("/v1/events", std::string(900 * kKiB, 'x')));
+      WAYBILL_CHECK(world_.RunUntil([this] { return !bodies_.empty(); }));
+      bodies_.clear();
     }
-    WAYBILL_CHECK(world_.RunUntil([this] { return bodies_.size() == 4; }));
-    bodies_.clear();
   }
 
   RawHttpClient& Connect() { return clients_.emplace_back(world_, client_process_, "server:80"); }
@@ -35,10 +46,9 @@ class HttpAdmissionTest : public testing::Test {
 
   // Makes the next batch of about body_.size() bytes exceed the expected wait.
   void FillQueue() {
-    world_.RunFor(100ms);
     const AdmissionQueue& queue = server_.GetContext().admission.GetWriteQueue();
-    while (queue.GetRefusalCount() == 0) {
-      Connect().SendBytes(FormatPostRequest("/v1/events", body_));
+    while (queue.GetOverloadCount() == 0) {
+      Connect().SendBytes(FormatPostHeader("/v1/events", body_.size()));
       world_.RunFor(1ms);
     }
   }

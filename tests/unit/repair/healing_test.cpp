@@ -219,19 +219,19 @@ class DelayedWriterTest : public HealingTest {
     AppendRow(fields, row);
     return row;
   }
-  // Leaves max_delayed_bytes waiting for longer than max_queue_delay.
+  // Fills the writer's capacity.
   void DelayRequests(size_t request_bytes) {
     ASSERT_EQ(WriteRow(1, 0), OkStatus());
     for (size_t index = 0; index < 3; ++index) {
       GetNode(index).process.GetWorkerOptions().disk_delay = {1h, 1h};
     }
     const WriteOptions& options = scenario_.node.replica.write;
-    for (size_t index = 0; index < options.max_delayed_bytes / request_bytes; ++index) {
+    for (size_t index = 0; index < 2 * options.max_group_bytes / request_bytes; ++index) {
       writes_.push_back(SimulatedCluster::CallNode<WriteResult>(
           GetNode(0),
           [row = MakePaddedRow(request_bytes)](NodeProgram& node) { return node.WriteRows(row); }));
     }
-    world_.RunFor(2 * options.max_queue_delay);
+    world_.RunFor(100ms);
   }
   static void ExpectRefusalByWriter(const Status& status) {
     EXPECT_EQ(status.code(), StatusCode::kResourceExhausted);
@@ -242,12 +242,13 @@ class DelayedWriterTest : public HealingTest {
   std::vector<Task<std::optional<WriteResult>>> writes_;
 };
 
-TEST_F(DelayedWriterTest, RefusesSmallWritesBeforeItsQueueIsFull) {
+TEST_F(DelayedWriterTest, RefusesSmallWritesThatWaitTooLong) {
   DelayRequests(kSmallRequestBytes);
-  ExpectRefusalByWriter(WriteRow(1, 1));
+  ExpectRefusalByWriter(
+      world_.RunTask(GetRouter().WriteRows(MakePaddedRow(kSmallRequestBytes))).error);
 }
 
-TEST_F(DelayedWriterTest, RefusesLargeWritesBeforeItsQueueIsFull) {
+TEST_F(DelayedWriterTest, RefusesLargeWritesThatWaitTooLong) {
   DelayRequests(kLargeRequestBytes);
   ExpectRefusalByWriter(
       world_.RunTask(GetRouter().WriteRows(MakePaddedRow(kLargeRequestBytes))).error);

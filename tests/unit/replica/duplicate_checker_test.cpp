@@ -15,8 +15,8 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-constexpr int kStoredRowCount = 1000;
-constexpr size_t kRowPaddingSize = 10 * kKiB;
+constexpr int kStoredRowCount = 1024;
+constexpr size_t kRowPaddingSize = 100;
 
 SharedTopology MakeTopology() {
   proto::Topology message;
@@ -34,12 +34,12 @@ SharedTopology MakeTopology() {
 }
 
 // The shard holds the rows with the numbers below kStoredRowCount.
-std::shared_ptr<RowBatch> MakeNumberedBatch(int first_number, int row_count, int64_t start_us = 0) {
+std::shared_ptr<RowBatch> MakeNumberedBatch(int first_number, int row_count) {
   const std::string padding(kRowPaddingSize, 'x');
   std::string rows;
   for (int number = first_number; number < first_number + row_count; ++number) {
     AppendRow({.shipment_id = std::to_string(number),
-               .time_us = start_us + number,
+               .time_us = number,
                .presence_mask = GetStringFieldBit(0),
                .strings = {padding}},
               rows);
@@ -47,7 +47,7 @@ std::shared_ptr<RowBatch> MakeNumberedBatch(int first_number, int row_count, int
   return RowBatch::Parse(std::move(rows), {}).value();
 }
 
-// A replica with one part file. Jobs of the backfill lane start only when the test releases them.
+// A replica with one part file. Costly jobs start only when the test releases them.
 class DuplicateCheckerTest : public testing::Test, private WorkerPool {
  protected:
   struct Check {
@@ -56,9 +56,9 @@ class DuplicateCheckerTest : public testing::Test, private WorkerPool {
     std::optional<Status> result;
   };
 
-  explicit DuplicateCheckerTest(int64_t start_us = 0) : start_us_(start_us) {
+  DuplicateCheckerTest() {
     const PartId id = PartId::Make(1, 1, 1, PartOrigin::kMerge);
-    const auto part = MakeGroupPart(id, {MakeNumberedBatch(0, kStoredRowCount, start_us)}).part;
+    const auto part = MakeGroupPart(id, {MakeNumberedBatch(0, kStoredRowCount)}).part;
     const auto file = store_->GetStagingArea().CreateFile(id).value();
     EXPECT_TRUE(file->WriteAt(0, part->GetMemoryBytes()).ok());
     EXPECT_TRUE(world_.RunTask(store_->PublishParts({part->GetInfo()})).ok());
@@ -72,7 +72,7 @@ class DuplicateCheckerTest : public testing::Test, private WorkerPool {
   }
 
   Check& StartCheck(int first_number, int row_count, bool is_live = false) {
-    Check& check = checks_.emplace_back(MakeNumberedBatch(first_number, row_count, start_us_));
+    Check& check = checks_.emplace_back(MakeNumberedBatch(first_number, row_count));
     tasks_.Spawn(World::StoreResult(
         checker_.CheckBatch(check.batch, check.checked_version, is_live), check.result));
     world_.RunFor(5ms);
@@ -88,7 +88,6 @@ class DuplicateCheckerTest : public testing::Test, private WorkerPool {
     }
   }
 
-  int64_t start_us_;  // The time of row 0.
   World world_;
   Runtime& base_ = world_.AddProcess("node").GetRuntime();
   Runtime runtime_{base_.clock, base_.network, base_.file_system, *this, base_.random};
@@ -129,41 +128,38 @@ TEST_F(DuplicateCheckerTest, NewRowsNeedNoJob) {
   EXPECT_THAT(job_lanes_, IsEmpty());
 }
 
-TEST_F(DuplicateCheckerTest, BackfillsAreBoundedAndDoNotDelayALateRow) {
-  // Each is just over 1 MiB, so two run and eight wait.
-  for (int count = 0; count < 10; ++count) EXPECT_EQ(StartCheck(0, 103).result, std::nullopt);
-  EXPECT_EQ(StartCheck(0, 103).result.value_or(OkStatus()).code(), StatusCode::kResourceExhausted);
-  EXPECT_EQ(checker_.GetBackfillByteCount(), 10 * checks_.front().batch->GetByteCount());
+TEST_F(DuplicateCheckerTest, CostlyChecksAreBoundedAndDoNotDelayALateRow) {
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_EQ(StartCheck(0, kStoredRowCount).result, std::nullopt);
+  }
+  EXPECT_THAT(job_lanes_, ElementsAre(Lane::kRead, Lane::kRead, Lane::kRead, Lane::kRead));
 
   const Check& live_check = StartCheck(kStoredRowCount - 1, 21);
   EXPECT_EQ(live_check.result, OkStatus());
   EXPECT_THAT(live_check.batch->GetRows(), SizeIs(20));
-  EXPECT_THAT(job_lanes_, ElementsAre(Lane::kRead, Lane::kRead, Lane::kDuplicateCheck));
+  EXPECT_EQ(job_lanes_.back(), Lane::kDuplicateCheck);
 
   ReleaseBackfillJobs();
   for (size_t index = 0; index < 10; ++index) {
     EXPECT_EQ(checks_[index].result, OkStatus());
     EXPECT_THAT(checks_[index].batch->GetRows(), IsEmpty());
   }
-  EXPECT_EQ(checker_.GetBackfillByteCount(), 0);
 }
 
-TEST_F(DuplicateCheckerTest, BackfillDoesNotRefuseALiveBatchWithManyLateRows) {
-  for (int count = 0; count < 10; ++count) StartCheck(0, 103);
-  const Check& live_check = StartCheck(0, 103, /*is_live=*/true);
-  EXPECT_THAT(job_lanes_, SizeIs(3));
+TEST_F(DuplicateCheckerTest, CheckThatWaitsTooLongIsRefusedAndReadsNothing) {
+  for (int count = 0; count < 5; ++count) StartCheck(0, kStoredRowCount);
+  world_.RunFor(3s);
+  EXPECT_EQ(GetReason(checks_.back().result.value()), ErrorReason::kOverloaded);
+  ReleaseBackfillJobs();
+  EXPECT_THAT(job_lanes_, SizeIs(4));
+}
+
+TEST_F(DuplicateCheckerTest, BackfillDoesNotDelayALiveBatchWithManyLateRows) {
+  for (int count = 0; count < 10; ++count) StartCheck(0, kStoredRowCount);
+  const Check& live_check = StartCheck(0, kStoredRowCount, /*is_live=*/true);
+  EXPECT_THAT(job_lanes_, SizeIs(5));
   ReleaseBackfillJobs();
   EXPECT_EQ(live_check.result, OkStatus());
-}
-
-class RecentDuplicateCheckerTest : public DuplicateCheckerTest {
- protected:
-  RecentDuplicateCheckerTest() : DuplicateCheckerTest(kSimulatedEpochUs) {}
-};
-
-TEST_F(RecentDuplicateCheckerTest, RecentRowsAreNoBackfillHoweverManyAreCandidates) {
-  EXPECT_EQ(StartCheck(0, 103).result, OkStatus());
-  EXPECT_THAT(job_lanes_, ElementsAre(Lane::kDuplicateCheck));
 }
 
 }  // namespace

@@ -86,7 +86,7 @@ TEST_F(AdmissionQueueTest, HeavyFlowsShareEquallyAndALightOneNeverWaits) {
 }
 
 TEST_F(AdmissionQueueTest, StalledResourceRefusesAtTheDeadlineOrTheMaximumDelay) {
-  tasks_.Spawn(UseResource({.cost = 100, .flow_id = 1}, 1h));
+  tasks_.Spawn(UseResource({.cost = 100, .flow_id = 2}, 1h));
   tasks_.Spawn(UseResource({.flow_id = 2, .deadline = clock_.GetTime() + 30ms}, 1ms));
   tasks_.Spawn(UseResource({.flow_id = 2}, 1ms));
   world_.RunFor(2s);
@@ -94,6 +94,13 @@ TEST_F(AdmissionQueueTest, StalledResourceRefusesAtTheDeadlineOrTheMaximumDelay)
   ASSERT_EQ(waits.size(), 2);
   EXPECT_NEAR(waits[0] / 1.0ms, 30, 2);
   EXPECT_NEAR(waits[1] / 1.0ms, 1000, 2);
+}
+
+TEST_F(AdmissionQueueTest, CheapFlowKeepsMovingBesideStalledCostlyRequests) {
+  tasks_.Spawn(UseResource({.cost = 100, .flow_id = 1}, 1h));
+  for (int count = 0; count < 20; ++count) tasks_.Spawn(UseResource({.flow_id = 2}, 5ms));
+  world_.RunFor(100ms);
+  EXPECT_EQ(ListWaits(2, true).size(), 20);
 }
 
 TEST_F(AdmissionQueueTest, ExpiredRequestIsRefusedAlthoughThereIsRoom) {
