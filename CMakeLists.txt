@@ -36,8 +36,8 @@ include(cmake/targets.cmake)
 add_subdirectory(proto)
 # A layer depends only on layers before it, and includes only those that it links.
 set(WAYBILL_LAYERS
-  common runtime metrics event part manifest health storage rpc http etcd process coordinator_client
-  query coordinator replica router gateway repair backup recovery node server cli)
+  common runtime metrics event part manifest health storage index rpc http etcd process
+  coordinator_client query coordinator replica router gateway repair backup recovery node server cli)
 foreach(layer IN LISTS WAYBILL_LAYERS)
   add_subdirectory(src/${layer})
   waybill_check_includes(${layer})

@@ -29,6 +29,10 @@ waybill_add_mutation(no_merge_output_sync part part_merger.cpp
   "RETURN_IF_ERROR(file_->SyncData());" "")
 waybill_add_mutation(no_fetched_part_sync storage staged_download.cpp
   "RETURN_IF_ERROR(file_->SyncData());" "")
+waybill_add_mutation(unverified_index index index_probe.cpp
+  "if (status.ok()) continue;" "continue;")
+waybill_add_mutation(no_directory_reset replica state/directory_coverage.cpp
+  "reset_count_ != directory.GetResetCount()" "false")
 waybill_add_mutation(no_head_check manifest record_builder_commits.cpp
   "FromProto(request.expected_head()) != FindHead(shard.id(), manifest)" "false")
 waybill_add_mutation(single_holder manifest quorum.cpp

@@ -31,6 +31,7 @@ StatusOr<std::unique_ptr<File>> OpenPartFile(const PartFile& file) {
   auto handle = file.file_system->OpenFile(file.path, file.open_mode);
   if (handle.status().code() == StatusCode::kNotFound)
     return MakeCorruptionError("file is missing");
+  if (handle.ok() && file.is_random_access) (*handle)->DisableReadAhead();
   return handle;
 }
 
@@ -53,6 +54,7 @@ Status PageSource::LoadDescription() {
 std::unique_ptr<PageSource> PageSource::MakeUncachedCopy(OpenMode open_mode) const {
   PartFile file = file_;
   file.open_mode = open_mode;
+  file.is_random_access = false;
   if (!IsInMemory()) {
     file.cache =
         std::make_shared<PartCache>(PartCacheLimits{.byte_count = 0, .open_file_count = 1});
@@ -76,12 +78,12 @@ std::shared_ptr<const Value> PageSource::FindValue(CacheSlot& slot) const {
   return std::static_pointer_cast<const Value>(slot.GetValue());
 }
 
-void PageSource::StorePage(CacheSlot& slot, std::shared_ptr<const void> page,
-                           size_t byte_count) const {
+void PageSource::StorePage(CacheSlot& slot, std::shared_ptr<const void> page, size_t byte_count,
+                           CacheClass page_class) const {
   if (IsInMemory()) {
     slot.PinValue(std::move(page));
   } else {
-    file_.cache->InsertPage(slot, std::move(page), byte_count + kPageOverheadBytes);
+    file_.cache->InsertPage(slot, std::move(page), byte_count + kPageOverheadBytes, page_class);
   }
 }
 
@@ -159,7 +161,8 @@ std::shared_ptr<const LoadedFooter> PageSource::StoreFooter(PartFooter footer) c
       LoadedFooter{static_cast<FooterFields&&>(footer), std::move(directories)});
   StorePage(footer_slot_, loaded,
             sizeof(LoadedFooter) + std::span(loaded->directories).size_bytes() +
-                loaded->days.capacity() * sizeof(DayCount));
+                loaded->days.capacity() * sizeof(DayCount),
+            CacheClass::kRoot);
   return loaded;
 }
 
@@ -190,7 +193,8 @@ StatusOr<std::shared_ptr<const SectionList>> PageSource::LoadSections(const Dire
   ASSIGN_OR_RETURN(const auto entries,
                    ReadEntries<SectionEntry>(directory, kMaxDirectorySections, mode));
   auto sections = std::make_shared<const SectionList>(MakeNodes<Section>(entries));
-  StorePage(directory.sections_slot, sections, std::span(*sections).size_bytes());
+  StorePage(directory.sections_slot, sections, std::span(*sections).size_bytes(),
+            CacheClass::kRoot);
   return sections;
 }
 
@@ -199,7 +203,7 @@ StatusOr<std::shared_ptr<const BlockList>> PageSource::LoadBlockList(const Secti
   if (auto blocks = FindValue<BlockList>(section.blocks_slot)) return blocks;
   ASSIGN_OR_RETURN(BlockList entries, ReadEntries<IndexEntry>(section, kMaxSectionBlocks, mode));
   auto blocks = std::make_shared<const BlockList>(std::move(entries));
-  StorePage(section.blocks_slot, blocks, std::span(*blocks).size_bytes());
+  StorePage(section.blocks_slot, blocks, std::span(*blocks).size_bytes(), CacheClass::kLeaf);
   return blocks;
 }
 
@@ -221,7 +225,7 @@ StatusOr<LoadedFilter> PageSource::LoadFilter(const PageReference& page, CacheSl
   ASSIGN_OR_RETURN(const std::string_view bytes, ReadPage(page, mode, *buffer));
   const auto buckets = std::make_shared<FilterBucket[]>(bytes.size() / sizeof(FilterBucket));
   std::memcpy(buckets.get(), bytes.data(), bytes.size());
-  StorePage(slot, buckets, bytes.size());
+  StorePage(slot, buckets, bytes.size(), CacheClass::kLeaf);
   return LoadedFilter{MakeFilter(buckets.get(), page), buckets};
 }
 
@@ -243,8 +247,16 @@ StatusOr<std::shared_ptr<const PartDictionary>> PageSource::LoadDictionary(ReadM
   ASSIGN_OR_RETURN(const std::string_view page, ReadPage(reference, mode, buffer));
   const size_t byte_count = sizeof(PartDictionary) + buffer.GetCapacity();
   ASSIGN_OR_RETURN(auto dictionary, PartDictionary::Parse(page, std::move(buffer)));
-  StorePage(dictionary_slot_, dictionary, byte_count);
+  StorePage(dictionary_slot_, dictionary, byte_count, CacheClass::kRoot);
   return dictionary;
+}
+
+void PageSource::PrefetchPage(const PageReference& page) const {
+  if (IsInMemory()) return;
+  // The read that follows reports an error.
+  if (const auto file = OpenFile(ReadMode::kBlocking); file.ok()) {
+    (*file)->Prefetch(page.offset, page.size);
+  }
 }
 
 void PageSource::PrefetchBlock(const PageReference& page) const {

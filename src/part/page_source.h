@@ -51,6 +51,8 @@ struct PartFile {
   std::shared_ptr<PartCache> cache;
   std::string path;
   OpenMode open_mode = OpenMode::kRead;
+  // Without it, the kernel may turn a read of one page into several of megabytes.
+  bool is_random_access = true;
 };
 
 // A file-backed source is thread-safe. A memory-backed source keeps every page that it loads, and
@@ -96,6 +98,9 @@ class PageSource {
   // The source must be file-backed.
   Status ReadFromFile(uint64_t offset, std::span<char> output, ReadMode mode) const;
 
+  // Starts to read a page of a file. It may block to open the file.
+  void PrefetchPage(const PageReference& page) const;
+
   // For RunProbes. The cache is null if the source is memory-backed.
   PartCache* GetCache() const { return file_.cache.get(); }
   CacheSlot& GetFooterSlot() const { return footer_slot_; }
@@ -111,7 +116,8 @@ class PageSource {
   std::unique_lock<std::mutex> LockSlots() const;
   template <typename Value>
   std::shared_ptr<const Value> FindValue(CacheSlot& slot) const;
-  void StorePage(CacheSlot& slot, std::shared_ptr<const void> page, size_t byte_count) const;
+  void StorePage(CacheSlot& slot, std::shared_ptr<const void> page, size_t byte_count,
+                 CacheClass page_class) const;
 
   StatusOr<std::shared_ptr<const File>> OpenFile(ReadMode mode) const;
   StatusOr<PartFooter> ReadFooter(ReadMode mode) const;

@@ -29,6 +29,12 @@ struct TimelineKey {
   auto operator<=>(const TimelineKey&) const = default;
 };
 
+// The only block of a part that may hold a shipment.
+struct BlockAddress {
+  PageReference page;
+  uint32_t row_count = 0;
+};
+
 struct ShipmentScan {
   std::string_view shipment_id;
   uint64_t hash = 0;
@@ -36,6 +42,8 @@ struct ShipmentScan {
   bool is_descending = false;
   // The scan may omit the rows that precede this key in its direction.
   std::optional<TimelineKey> start;
+  // If it is set, the scan reads no filter or index page.
+  std::optional<BlockAddress> block;
 };
 
 // Receives rows that are valid only during the call. Returns false to end the scan.

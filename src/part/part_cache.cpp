@@ -18,21 +18,25 @@ void PartCache::EvictValue(CacheSlot& slot) {
 
 PartCacheUsage PartCache::GetUsage() {
   const auto lock = AcquireLock();
-  return {pages_.total_cost, files_.total_cost, insertion_count_, eviction_count_};
+  return {GetQueue(CacheClass::kLeaf).total_cost + GetQueue(CacheClass::kRoot).total_cost,
+          GetQueue(CacheClass::kFile).total_cost, insertion_count_, eviction_count_};
 }
 
-void PartCache::InsertPage(CacheSlot& slot, std::shared_ptr<const void> page, size_t byte_count) {
-  InsertValue(pages_, slot, std::move(page), byte_count);
+void PartCache::InsertPage(CacheSlot& slot, std::shared_ptr<const void> page, size_t byte_count,
+                           CacheClass page_class) {
+  InsertValue(GetQueue(page_class).cost_limit > 0 ? page_class : CacheClass::kLeaf, slot,
+              std::move(page), byte_count);
 }
 
 void PartCache::InsertFile(CacheSlot& slot, std::shared_ptr<const void> file) {
-  InsertValue(files_, slot, std::move(file), 1);
+  InsertValue(CacheClass::kFile, slot, std::move(file), 1);
 }
 
-void PartCache::InsertValue(EvictionQueue& queue, CacheSlot& slot,
+void PartCache::InsertValue(CacheClass cache_class, CacheSlot& slot,
                             std::shared_ptr<const void> value, size_t cost) {
   std::vector<std::shared_ptr<const void>> evicted_values;  // Destroyed after the lock.
   const auto lock = AcquireLock();
+  EvictionQueue& queue = GetQueue(cache_class);
   if (slot.is_linked() || cost > queue.cost_limit) return;
   while (queue.total_cost + cost > queue.cost_limit) {
     CacheSlot& oldest = queue.slots.front();
@@ -47,7 +51,7 @@ void PartCache::InsertValue(EvictionQueue& queue, CacheSlot& slot,
   eviction_count_ += evicted_values.size();
   slot.value_ = std::move(value);
   slot.is_referenced_ = false;
-  slot.is_file_ = &queue == &files_;
+  slot.class_ = cache_class;
   slot.cost_ = uint32_t(cost);
   slot.cache_ = this;
   queue.total_cost += slot.cost_;
@@ -55,7 +59,7 @@ void PartCache::InsertValue(EvictionQueue& queue, CacheSlot& slot,
 }
 
 std::shared_ptr<const void> PartCache::RemoveValue(CacheSlot& slot) {
-  EvictionQueue& queue = slot.is_file_ ? files_ : pages_;
+  EvictionQueue& queue = GetQueue(slot.class_);
   queue.slots.erase(queue.slots.iterator_to(slot));
   queue.total_cost -= slot.cost_;
   return std::move(slot.value_);

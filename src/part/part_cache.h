@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <boost/intrusive/list.hpp>
 #include <cstddef>
 #include <cstdint>
@@ -13,6 +14,9 @@ namespace waybill {
 struct PartCacheLimits {
   size_t byte_count = 64 * kMiB;
   size_t open_file_count = 4096;
+  // Room apart from byte_count for the pages that every read of a part needs, so that filters and
+  // block lists never evict them. If it is 0, they share byte_count.
+  size_t root_byte_count = 0;
 };
 
 struct PartCacheUsage {
@@ -21,6 +25,9 @@ struct PartCacheUsage {
   uint64_t insertion_count = 0;
   uint64_t eviction_count = 0;  // Only those that made room for an insertion.
 };
+
+// Footers, section lists and dictionaries are roots. Filters and block lists are leaves.
+enum class CacheClass : uint8_t { kLeaf, kRoot, kFile };
 
 class PartCache;
 
@@ -51,7 +58,7 @@ class CacheSlot : public boost::intrusive::list_base_hook<> {
 
   std::shared_ptr<const void> value_;
   bool is_referenced_ = false;
-  bool is_file_ = false;
+  CacheClass class_ = CacheClass::kLeaf;
   uint32_t cost_ = 0;
   PartCache* cache_ = nullptr;  // Set by the first insertion.
 };
@@ -61,7 +68,7 @@ class CacheSlot : public boost::intrusive::list_base_hook<> {
 class PartCache {
  public:
   explicit PartCache(PartCacheLimits limits)
-      : pages_{.cost_limit = limits.byte_count}, files_{.cost_limit = limits.open_file_count} {}
+      : queues_{{{limits.byte_count}, {limits.root_byte_count}, {limits.open_file_count}}} {}
 
   PartCacheUsage GetUsage();
 
@@ -69,7 +76,8 @@ class PartCache {
 
   std::unique_lock<std::mutex> AcquireLock() { return std::unique_lock(mutex_); }
   // An insertion into an occupied slot does nothing.
-  void InsertPage(CacheSlot& slot, std::shared_ptr<const void> page, size_t byte_count);
+  void InsertPage(CacheSlot& slot, std::shared_ptr<const void> page, size_t byte_count,
+                  CacheClass page_class = CacheClass::kLeaf);
   void InsertFile(CacheSlot& slot, std::shared_ptr<const void> file);
   // Has no effect on an empty slot.
   void EvictValue(CacheSlot& slot);
@@ -84,14 +92,14 @@ class PartCache {
     boost::intrusive::list<CacheSlot> slots;
   };
 
-  void InsertValue(EvictionQueue& queue, CacheSlot& slot, std::shared_ptr<const void> value,
+  EvictionQueue& GetQueue(CacheClass cache_class) { return queues_[size_t(cache_class)]; }
+  void InsertValue(CacheClass cache_class, CacheSlot& slot, std::shared_ptr<const void> value,
                    size_t cost);
   // The caller holds the lock, and destroys the result after releasing it.
   std::shared_ptr<const void> RemoveValue(CacheSlot& slot);
 
   std::mutex mutex_;
-  EvictionQueue pages_;
-  EvictionQueue files_;
+  std::array<EvictionQueue, 3> queues_;
   uint64_t insertion_count_ = 0;
   uint64_t eviction_count_ = 0;
 };

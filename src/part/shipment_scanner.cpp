@@ -16,6 +16,7 @@ class ShipmentScanner {
 
   Status ScanPart() {
     ASSIGN_OR_RETURN(const auto footer, source_.LoadFooter(mode_));
+    if (scan_.block) return ScanAddressedBlock(*scan_.block);
     return ScanEntries(footer->directories, source_.GetDescription().info.hash_range);
   }
 
@@ -82,13 +83,29 @@ class ShipmentScanner {
   Status ScanEntry(const IndexEntry& block) {
     const ScratchLease<BlockScratch> scratch;
     ASSIGN_OR_RETURN(BlockDecoder* const decoder, block_reader_.ReadBlock(block, *scratch));
+    return VisitShipment(*decoder, block.bounds.hash_range, scratch->decoded);
+  }
+
+  Status ScanAddressedBlock(const BlockAddress& address) {
+    const ScratchLease<BlockScratch> scratch;
+    const IndexEntry block{.bounds = {.row_count = address.row_count}, .page = address.page};
+    ASSIGN_OR_RETURN(BlockDecoder* const decoder, block_reader_.ReadBlock(block, *scratch));
+    auto hash_range = HashRange::MakeEmpty();
+    for (const size_t run_index : {size_t{0}, decoder->GetRunCount() - 1}) {
+      ASSIGN_OR_RETURN(const ShipmentRun run, decoder->ReadRun(run_index));
+      hash_range.Include(HashShipmentId(run.shipment_id));
+    }
+    return VisitShipment(*decoder, hash_range, scratch->decoded);
+  }
+
+  Status VisitShipment(BlockDecoder& decoder, HashRange block_range, DecodedRows& decoded) {
     ASSIGN_OR_RETURN(const ShipmentTimes shipment,
-                     decoder->FindShipment(scan_.shipment_id, scan_.hash, block.bounds.hash_range));
+                     decoder.FindShipment(scan_.shipment_id, scan_.hash, block_range));
     const Range<size_t> indexes = shipment.FindRows(scan_.time_range);
     if (indexes.IsEmpty()) return OkStatus();
 
-    RETURN_IF_ERROR(decoder->DecodeRows(indexes.first, indexes.last + 1, scratch->decoded));
-    const std::span<const StampedRow> rows = scratch->decoded.rows;
+    RETURN_IF_ERROR(decoder.DecodeRows(indexes.first, indexes.last + 1, decoded));
+    const std::span<const StampedRow> rows = decoded.rows;
     for (size_t index = 0; index < rows.size() && !is_stopped_; ++index) {
       is_stopped_ = !visitor_(GetInScanOrder(rows, index));
     }

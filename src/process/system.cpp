@@ -1,6 +1,8 @@
 #include "process/system.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/resource.h>
@@ -160,6 +162,25 @@ const std::atomic<bool>& InstallStopFlag() {
     if (!is_under_nohup) sigaction(signal_number, &action, nullptr);
   }
   return is_stop_requested;
+}
+
+uint64_t GetMemoryLimitBytes() {
+  uint64_t limit = uint64_t(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  const std::string groups = ReadWholeFile("/proc/self/cgroup").value_or("");
+  for (const absl::string_view line : absl::StrSplit(groups, '\n')) {
+    // A hierarchy's id, its controllers, which cgroup v2 omits, and the group's path.
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
+    if (fields.size() < 3 || (!fields[1].empty() && fields[1] != "memory")) continue;
+    const char* const file_name = fields[1].empty() ? "memory.max" : "memory.limit_in_bytes";
+    for (std::filesystem::path group = fields[2];; group = group.parent_path()) {
+      const auto text = ReadWholeFile(
+          fmt::format("/sys/fs/cgroup/{}{}/{}", fields[1], group.string(), file_name));
+      uint64_t group_limit = 0;
+      if (text.ok() && absl::SimpleAtoi(*text, &group_limit)) limit = std::min(limit, group_limit);
+      if (!group.has_relative_path()) break;
+    }
+  }
+  return limit;
 }
 
 }  // namespace waybill

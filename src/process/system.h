@@ -60,4 +60,7 @@ Status RaiseDescriptorLimit();
 // Returns a flag that the next SIGINT, SIGTERM or SIGHUP sets. A repeated signal ends the process.
 const std::atomic<bool>& InstallStopFlag();
 
+// The machine's memory, or the lower limit of a cgroup of this process.
+uint64_t GetMemoryLimitBytes();
+
 }  // namespace waybill

@@ -1,1 +1,1 @@
-waybill_add_layer(query waybill_manifest waybill_metrics waybill_rpc)
+waybill_add_layer(query waybill_index waybill_metrics waybill_rpc)

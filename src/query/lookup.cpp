@@ -61,6 +61,7 @@ class TimelineCollector {
   }
 
   size_t GetRowCount() const { return heap_.size(); }
+  size_t GetFreeRowCount() const { return max_row_count_ - heap_.size(); }
   size_t GetByteCount() const { return byte_count_; }
 
   uint64_t GetLastOrderVersion() const { return heap_.front().key.order_version; }
@@ -148,7 +149,34 @@ Status CheckResultSize(size_t byte_count, ReadContext& context) {
   return context.refusal = absl::OutOfRangeError("the rows exceed max_result_bytes");
 }
 
-Status CollectRows(ShipmentLookup& lookup, ReadContext& context, TimelineCollector& collector) {
+// In this order a collector fills early, and its time range then excludes the other parts.
+void SortParts(ShipmentLookup& lookup) {
+  std::ranges::sort(lookup.parts, [&](const VisiblePart& left, const VisiblePart& right) {
+    const TimeRange left_times = left.part->GetInfo().time_range;
+    const TimeRange right_times = right.part->GetInfo().time_range;
+    return lookup.is_descending ? left_times.last > right_times.last
+                                : left_times.first < right_times.first;
+  });
+}
+
+// Starts to read the addressed blocks of the parts from part_index on that may have the next
+// row_count rows, so that the reads overlap. Returns the index after the last of those parts.
+size_t PrefetchBlocks(const ShipmentLookup& lookup, size_t part_index, TimeRange time_range,
+                      size_t row_count) {
+  for (size_t read_count = 0;
+       part_index < lookup.parts.size() && read_count < std::min(row_count, kMaxConcurrentReads);) {
+    const Part& part = *lookup.parts[part_index++].part;
+    const std::optional<BlockAddress> block = lookup.location.FindBlock(part.GetInfo().id);
+    if (!block || !part.GetInfo().time_range.Overlaps(time_range)) continue;
+    part.GetPageSource().PrefetchPage(block->page);
+    ++read_count;
+  }
+  return part_index;
+}
+
+// lookup.parts is sorted.
+Status CollectRows(const ShipmentLookup& lookup, ReadContext& context,
+                   TimelineCollector& collector) {
   lookup.recent_rows.VisitRows([&](const StampedRow& row) {
     if (row.GetShipmentId() == lookup.shipment_id) collector.OfferRow(row);
     return context.ChargeRow(row.GetBytes().size());
@@ -156,17 +184,17 @@ Status CollectRows(ShipmentLookup& lookup, ReadContext& context, TimelineCollect
   if (context.IsExhausted()) return MakeWouldBlockError();
   RETURN_IF_ERROR(CheckResultSize(collector.GetByteCount(), context));
 
-  // In this order the collector fills early, and its time range then excludes the other parts.
-  std::ranges::sort(lookup.parts, [&](const VisiblePart& left, const VisiblePart& right) {
-    const TimeRange left_times = left.part->GetInfo().time_range;
-    const TimeRange right_times = right.part->GetInfo().time_range;
-    return lookup.is_descending ? left_times.last > right_times.last
-                                : left_times.first < right_times.first;
-  });
-  for (const VisiblePart& visible : lookup.parts) {
+  size_t prefetched_count = context.GetMode() == ReadMode::kBlocking ? 0 : SIZE_MAX;
+  for (size_t index = 0; index < lookup.parts.size(); ++index) {
+    if (index >= prefetched_count && collector.GetFreeRowCount() > 1) {
+      prefetched_count =
+          PrefetchBlocks(lookup, index, collector.GetTimeRange(), collector.GetFreeRowCount());
+    }
+    const VisiblePart& visible = lookup.parts[index];
     const Part* const part = visible.part.get();
-    const ShipmentScan scan{lookup.shipment_id, lookup.hash, collector.GetTimeRange(),
-                            lookup.is_descending};
+    const ShipmentScan scan{
+        lookup.shipment_id,   lookup.hash,  collector.GetTimeRange(),
+        lookup.is_descending, std::nullopt, lookup.location.FindBlock(part->GetInfo().id)};
     if (!visible.visible_range.Contains(lookup.hash)) continue;
     if (!part->GetInfo().time_range.Overlaps(scan.time_range)) continue;
     if (!context.ChargePart()) return MakeWouldBlockError();
@@ -189,6 +217,7 @@ Status CollectRows(ShipmentLookup& lookup, ReadContext& context, TimelineCollect
 
 StatusOr<proto::TimelineResponse> ReadTimeline(ShipmentLookup& lookup, uint32_t limit,
                                                ReadContext& context) {
+  SortParts(lookup);
   // The extra row shows whether more remain.
   TimelineCollector collector(lookup, size_t{limit} + 1);
   RETURN_IF_ERROR(CollectRows(lookup, context, collector));
@@ -210,7 +239,15 @@ StatusOr<proto::LatestResponse> ReadFirstRows(std::span<ShipmentLookup> lookups,
                                               ReadContext& context) {
   proto::LatestResponse response;
   std::string& rows = *response.mutable_rows();
-  for (ShipmentLookup& lookup : lookups) {
+  for (ShipmentLookup& lookup : lookups) SortParts(lookup);
+  const bool should_prefetch = context.GetMode() == ReadMode::kBlocking && lookups.size() > 1;
+  for (size_t index = 0, prefetched_count = 0; index < lookups.size(); ++index) {
+    while (should_prefetch &&
+           prefetched_count < std::min(lookups.size(), index + kMaxConcurrentReads)) {
+      const ShipmentLookup& later_lookup = lookups[prefetched_count++];
+      PrefetchBlocks(later_lookup, 0, later_lookup.time_range, 1);
+    }
+    const ShipmentLookup& lookup = lookups[index];
     TimelineCollector collector(lookup, 1);
     RETURN_IF_ERROR(CollectRows(lookup, context, collector));
     if (!rows.empty() && rows.size() + collector.GetByteCount() > kMaxLookupResponseBytes) break;

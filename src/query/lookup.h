@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "index/shipment_directory.h"
 #include "part/stamped_row_list.h"
 #include "proto/node.pb.h"
 #include "query/read_context.h"
@@ -25,6 +26,7 @@ struct ShipmentLookup {
   std::vector<VisiblePart> parts;         // Execution reorders them.
   CursorTies after_ties;
   StampedRowList recent_rows;  // The rows with hash of the parts that parts omits.
+  ShipmentLocation location;
 };
 
 // Returns the first rows of the lookup, at most limit of them.

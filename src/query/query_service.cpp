@@ -66,6 +66,11 @@ StatusOr<std::vector<ShipmentLookup>> MakeLatestLookups(const proto::LatestReque
   return lookups;
 }
 
+IndexRuns GetDirectoryRuns(const SnapshotProvider& snapshots) {
+  const LocalIndex* directory = snapshots.GetShipmentDirectory();
+  return directory == nullptr ? nullptr : directory->GetRuns();
+}
+
 bool HasPartFiles(const ShipmentLookup& lookup) {
   return std::ranges::any_of(lookup.parts, [](const VisiblePart& visible) {
     return visible.part->GetMemoryBytes().empty();
@@ -153,6 +158,18 @@ QueryService::QueryTask<Query> QueryService::RunJob(AdmissionQueue& queue, Lane 
   co_return std::move(result);
 }
 
+Task<StatusOr<std::vector<KeyMatch>>> QueryService::ProbeDirectory(std::vector<uint64_t> hashes) {
+  while (const IndexRuns runs = GetDirectoryRuns(snapshots_)) {
+    auto probe = [runs, hashes](ReadContext& context) {
+      return ProbeIndex(runs, hashes, context.GetMode(),
+                        [&] { return context.ChargeIndexProbe(); });
+    };
+    auto matches = co_await RunLookup(std::move(probe), /*has_part_files=*/true, {});
+    if (!matches.ok() || runs == GetDirectoryRuns(snapshots_)) co_return matches;
+  }
+  co_return std::vector<KeyMatch>(hashes.size());
+}
+
 Status QueryService::HandleReadError(PartId part_id, const Status& error) {
   snapshots_.ReportReadError(part_id, error);
   return MakeError(StatusCode::kUnavailable, "cannot read part {}: {}", part_id, error);
@@ -171,10 +188,13 @@ Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(proto::Time
 
   const HashRange hash_range{lookup.hash, lookup.hash};
   CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(hash_range, request.options()));
-  CO_ASSIGN_OR_RETURN(lookup.parts, snapshots_.SelectShipmentParts(lookup.hash, lookup.time_range,
-                                                                   &lookup.recent_rows));
-  CO_ASSIGN_OR_RETURN(const LogIndex version, snapshots_.GetManifestVersion(hash_range));
   const TimePoint start_time = runtime_.clock.GetTime();
+  CO_ASSIGN_OR_RETURN(std::vector<KeyMatch> matches, co_await ProbeDirectory({lookup.hash}));
+  lookup.location.match = std::move(matches[0]);
+  CO_ASSIGN_OR_RETURN(lookup.parts,
+                      snapshots_.SelectShipmentParts(lookup.hash, lookup.time_range,
+                                                     &lookup.recent_rows, lookup.location));
+  CO_ASSIGN_OR_RETURN(const LogIndex version, snapshots_.GetManifestVersion(hash_range));
   const bool has_part_files = HasPartFiles(lookup);
   auto response = co_await RunLookup(
       [lookup = std::move(lookup), limit = request.limit()](ReadContext& context) mutable {
@@ -202,12 +222,19 @@ Task<StatusOr<proto::LatestResponse>> QueryService::HandleLatest(proto::LatestRe
     }
   }
 
+  // No more of them can be selected.
+  lookups.resize(std::min(lookups.size(), kMaxLatestPartCount / kMinSelectionCost));
+  std::vector<uint64_t> hashes(lookups.size());
+  std::ranges::transform(lookups, hashes.begin(), &ShipmentLookup::hash);
+  CO_ASSIGN_OR_RETURN(std::vector<KeyMatch> matches, co_await ProbeDirectory(std::move(hashes)));
   size_t selected_count = 0;
   for (size_t part_count = 0;
        selected_count < lookups.size() && part_count < kMaxLatestPartCount;) {
-    ShipmentLookup& lookup = lookups[selected_count++];
-    CO_ASSIGN_OR_RETURN(lookup.parts, snapshots_.SelectShipmentParts(lookup.hash, lookup.time_range,
-                                                                     &lookup.recent_rows));
+    ShipmentLookup& lookup = lookups[selected_count];
+    lookup.location.match = std::move(matches[selected_count++]);
+    CO_ASSIGN_OR_RETURN(lookup.parts,
+                        snapshots_.SelectShipmentParts(lookup.hash, lookup.time_range,
+                                                       &lookup.recent_rows, lookup.location));
     part_count += std::max(lookup.parts.size(), kMinSelectionCost);
   }
   lookups.resize(selected_count);
@@ -227,10 +254,11 @@ Status QueryService::SelectQueryParts(const proto::Filter& filter, QueryInput& i
     if (hashes.empty()) return OkStatus();
     input.hash_range = {hashes.front(), hashes.back()};
   }
-  ASSIGN_OR_RETURN(input.parts,
-                   hashes.size() == 1
-                       ? snapshots_.SelectShipmentParts(hashes[0], input.time_range, nullptr)
-                       : snapshots_.SelectParts(input.hash_range, input.time_range));
+  ShipmentLocation location;
+  ASSIGN_OR_RETURN(input.parts, hashes.size() == 1
+                                    ? snapshots_.SelectShipmentParts(hashes[0], input.time_range,
+                                                                     nullptr, location)
+                                    : snapshots_.SelectParts(input.hash_range, input.time_range));
   return OkStatus();
 }
 

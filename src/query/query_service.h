@@ -62,6 +62,9 @@ class QueryService {
   template <typename Query>
   QueryTask<Query> RunJob(AdmissionQueue& queue, Lane lane, Duration timeout, Query query,
                           size_t max_result_bytes = SIZE_MAX);
+  // Returns the match of each hash in the shipment directory, as SnapshotProvider needs it if the
+  // caller does not suspend first.
+  Task<StatusOr<std::vector<KeyMatch>>> ProbeDirectory(std::vector<uint64_t> hashes);
   // Returns false if the caller's connection still has a backlog of responses at deadline.
   Task<bool> WaitForSendQueue(const RpcServer::Caller& caller, TimePoint deadline);
 

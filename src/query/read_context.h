@@ -47,6 +47,7 @@ class ReadContext {
     return ChargeBytes(kFixedCostBytes);
   }
   bool ChargeRow(size_t row_size) { return ChargeBytes(kFixedCostBytes + row_size); }
+  bool ChargeIndexProbe() { return ChargePart() && ChargeBytes(kIndexProbeCostBytes); }
   bool IsExhausted() const { return budget_bytes_ == 0; }
 
   PartId failed_part;
@@ -59,6 +60,8 @@ class ReadContext {
   static constexpr size_t kEventLoopBudgetBytes = 256 * kKiB;
   // The cost of probing a filter or decoding a row, in equivalent bytes of row data.
   static constexpr size_t kFixedCostBytes = 256;
+
+  static constexpr size_t kIndexProbeCostBytes = 16 * kKiB;
 
   ReadContext(ReadMode mode, size_t budget_bytes) : mode_(mode), budget_bytes_(budget_bytes) {}
 

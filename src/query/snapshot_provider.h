@@ -3,6 +3,8 @@
 #include <optional>
 #include <vector>
 
+#include "index/local_index.h"
+#include "index/shipment_directory.h"
 #include "part/stamped_row_list.h"
 #include "proto/node.pb.h"
 #include "runtime/task.h"
@@ -29,7 +31,10 @@ class SnapshotProvider {
   // set, it may also omit others, and add their rows with that hash and time_range to recent_rows.
   virtual StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash,
                                                                  TimeRange& time_range,
-                                                                 StampedRowList* recent_rows) = 0;
+                                                                 StampedRowList* recent_rows,
+                                                                 ShipmentLocation& location) = 0;
+  // Null if there is none.
+  virtual const LocalIndex* GetShipmentDirectory() const { return nullptr; }
 
   // The version that a selection within hash_range would see now.
   virtual StatusOr<LogIndex> GetManifestVersion(HashRange hash_range) const = 0;

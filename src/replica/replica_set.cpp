@@ -65,6 +65,7 @@ void ReplicaSet::Start(NodeContext& context, CoordinatorClient& coordinators,
   session_.emplace(context, coordinators, std::move(callbacks));
   lifecycle_.emplace(context, *session_, std::move(hooks));
   lifecycle_->Start(std::move(journals));
+  indexes_.emplace(context);
 }
 
 void ReplicaSet::RequestTopology() {
@@ -175,7 +176,8 @@ StatusOr<std::vector<VisiblePart>> ReplicaSet::SelectParts(HashRange hash_range,
 
 StatusOr<std::vector<VisiblePart>> ReplicaSet::SelectShipmentParts(uint64_t hash,
                                                                    TimeRange& time_range,
-                                                                   StampedRowList* recent_rows) {
+                                                                   StampedRowList* recent_rows,
+                                                                   ShipmentLocation& location) {
   ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica({hash, hash}));
   time_range = time_range.Intersect(replica->GetVisibleTimes());
   ShardState& state = replica->GetState();
@@ -184,8 +186,10 @@ StatusOr<std::vector<VisiblePart>> ReplicaSet::SelectShipmentParts(uint64_t hash
       !erasures.ok() || (*erasures != nullptr && (*erasures)->MayCover({hash, hash}, {}))) {
     recent_rows = nullptr;
   }
+  if (location.match)
+    replica->GetSearchIndex().GetCoverage().FollowDirectory(*GetShipmentDirectory());
   return replica->PinParts(replica->GetSearchIndex().SelectByShipment(
-                               hash, time_range, state.GetHashRange(), recent_rows),
+                               hash, time_range, state.GetHashRange(), recent_rows, &location),
                            {hash, hash}, time_range);
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "query/snapshot_provider.h"
+#include "replica/index/node_indexes.h"
 #include "replica/replica_lifecycle.h"
 #include "rpc/rpc_server.h"
 
@@ -53,7 +54,11 @@ class ReplicaSet : public SnapshotProvider {
   StatusOr<std::vector<VisiblePart>> SelectParts(HashRange hash_range,
                                                  TimeRange& time_range) override;
   StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash, TimeRange& time_range,
-                                                         StampedRowList* recent_rows) override;
+                                                         StampedRowList* recent_rows,
+                                                         ShipmentLocation& location) override;
+  const LocalIndex* GetShipmentDirectory() const override {
+    return indexes_ ? &indexes_->GetShipmentDirectory() : nullptr;
+  }
   StatusOr<LogIndex> GetManifestVersion(HashRange hash_range) const override;
   std::optional<int64_t> GetClusterTimeUs() const override {
     return session_ ? session_->GetClusterClock().GetHighestTimeUs() : std::nullopt;
@@ -83,6 +88,7 @@ class ReplicaSet : public SnapshotProvider {
   NodeContext* context_ = nullptr;
   std::optional<CoordinatorSession> session_;
   std::optional<ReplicaLifecycle> lifecycle_;
+  std::optional<NodeIndexes> indexes_;
   bool is_stopped_ = false;
 };
 

@@ -51,6 +51,10 @@ class File {
 
   // Fills output completely. Fails with kDataLoss if the file ends first.
   virtual Status ReadAt(uint64_t offset, std::span<char> output, ReadMode mode) const = 0;
+  // Makes each later read load only its own bytes.
+  virtual void DisableReadAhead() {}
+  // Starts to load the bytes into the page cache, so that the reads of one thread overlap.
+  virtual void Prefetch(uint64_t /*offset*/, uint64_t /*byte_count*/) const {}
   virtual Status WriteAt(uint64_t offset, std::string_view bytes) = 0;
   // Allocates the first byte_count bytes if it can, so that writes to them succeed on a full disk.
   // The size stays.

@@ -101,6 +101,17 @@ class BufferedFile : public File {
     return OkStatus();
   }
 
+  void DisableReadAhead() override {
+    std::ignore = posix_fadvise(descriptor_.Get(), 0, 0, POSIX_FADV_RANDOM);
+  }
+
+  void Prefetch(uint64_t offset, uint64_t byte_count) const override {
+    const internal::ReadPriority::ReadSlot slot;
+    const PendingDiskCall call("read", path_);
+    std::ignore =
+        posix_fadvise(descriptor_.Get(), off_t(offset), off_t(byte_count), POSIX_FADV_WILLNEED);
+  }
+
   // It requests no timestamp, because that would make the next write update the inode.
   Status CheckPath() const override {
     struct statx opened{};

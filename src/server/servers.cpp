@@ -245,6 +245,8 @@ Status RunNode(NodeConfig config) {
                                 {"rpc_address", options.rpc_advertised_address},
                                 {"http_url", options.http_url},
                                 {"data_dir", options.data_directory}});
+  // The roots of a replica's parts have about 0.15% of its size, and are loaded on demand.
+  options.store.cache.root_byte_count = GetMemoryLimitBytes() / 8;
   FitToDescriptorLimit(sysconf(_SC_OPEN_MAX), options);
 
   while (true) {

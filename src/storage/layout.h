@@ -16,6 +16,7 @@ inline constexpr std::string_view kStagingDirectoryName = "staging";
 inline constexpr std::string_view kSegmentsDirectoryName = "segments";
 inline constexpr std::string_view kManifestsDirectoryName = "manifests";
 inline constexpr std::string_view kQuarantineDirectoryName = "quarantine";
+inline constexpr std::string_view kIndexesDirectoryName = "indexes";
 inline constexpr std::string_view kTemporarySuffix = ".tmp";
 // Follows the part file name of a resumable download.
 inline constexpr std::string_view kPartialSuffix = ".partial";

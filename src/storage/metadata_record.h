@@ -11,11 +11,12 @@
 namespace waybill {
 
 enum class MetadataMagic : uint32_t {
-  kBackup = 0x4b424257,       // "WBBK"
-  kJournal = 0x4e4a4257,      // "WBJN"
-  kLastInserts = 0x494c4257,  // "WBLI"
-  kQuarantine = 0x52514257,   // "WBQR"
-  kTopology = 0x50544257,     // "WBTP"
+  kBackup = 0x4b424257,        // "WBBK"
+  kIndexCatalog = 0x43494257,  // "WBIC"
+  kJournal = 0x4e4a4257,       // "WBJN"
+  kLastInserts = 0x494c4257,   // "WBLI"
+  kQuarantine = 0x52514257,    // "WBQR"
+  kTopology = 0x50544257,      // "WBTP"
 };
 
 void AppendMetadataRecord(MetadataMagic magic, uint16_t format_version,

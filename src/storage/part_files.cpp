@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "common/log.h"
+#include "storage/file_removal.h"
 #include "storage/layout.h"
 #include "storage/quarantine_contents.h"
 
@@ -13,39 +14,12 @@ namespace {
 // Readers may release a Part on any thread, so removals poll for them.
 constexpr Duration kRemovalInterval = 200ms;
 constexpr size_t kMaxRemovalBatchSize = 64;
-// On a file system that discards freed blocks, removing a large file at once stalls every sync on
-// the disk (journal/disk-traffic.md). This frees up to 500 MiB/s.
-constexpr uint64_t kFreeStepBytes = 1 * kMiB;
-constexpr Duration kFreeStepPause = 2ms;
 constexpr Duration kIndexInterval = 2s;
 
 struct EntryIndex {
   std::set<PartId> part_ids;
   std::optional<uint64_t> size;
 };
-
-struct RemovalResult {
-  Status status;
-  std::shared_ptr<UnlinkedFile> file;
-};
-
-RemovalResult UnlinkFileIfPresent(FileSystem& file_system, const std::string& path) {
-  auto file = file_system.UnlinkFile(path);
-  if (file.ok()) return {.file = *std::move(file)};
-  return {absl::IsNotFound(file.status()) ? OkStatus() : file.status()};
-}
-
-Task<> FreeSpaceGradually(Runtime& runtime, std::shared_ptr<UnlinkedFile> file,
-                          uint64_t step_bytes) {
-  while (file) {
-    file = co_await RunOnWorker(runtime.workers, Lane::kSync,
-                                [remainder = std::move(file), step_bytes]() mutable {
-                                  if (!remainder->FreeBytes(step_bytes)) remainder.reset();
-                                  return remainder;
-                                });
-    co_await SleepFor(runtime.clock, kFreeStepPause);
-  }
-}
 
 bool HaveExpired(const PartFiles::Readers& readers) {
   return std::ranges::all_of(readers, [](const auto& reader) { return reader.expired(); });

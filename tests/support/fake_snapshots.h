@@ -92,7 +92,8 @@ class FakeSnapshots : public SnapshotProvider {
   }
 
   StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash, TimeRange& time_range,
-                                                         StampedRowList*) override {
+                                                         StampedRowList*,
+                                                         ShipmentLocation&) override {
     return SelectParts({hash, hash}, time_range);
   }
 

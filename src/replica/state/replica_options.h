@@ -55,10 +55,23 @@ struct ScrubOptions {
   uint64_t verify_bytes_per_second = 100 * kMiB;
 };
 
+struct IndexOptions {
+  // The parts of a day are indexed once it has had no insert for this long.
+  Duration idle_delay = 15s;
+  // A merge replaces the addresses of its inputs, so the shipment directory omits the younger parts
+  // of other days. Their filters are few, and stay in memory.
+  Duration directory_part_age = 1h;
+  // A node with fewer parts to cover needs no shipment directory.
+  size_t min_directory_part_count = 8;
+  // Limits the reads of each index's build, which takes 6 hours for 2.5 TB.
+  uint64_t bytes_per_second = 128 * kMiB;
+};
+
 struct ReplicaOptions {
   WriteOptions write;
   MergePolicy merge;
   ScrubOptions scrub;
+  IndexOptions index;
   size_t fetch_chunk_bytes = 1 * kMiB;
   // A replica that lacks no more than this, as after a short outage, fetches it without pacing.
   uint64_t max_live_backlog_bytes = 64 * kMiB;

@@ -229,12 +229,14 @@ void SearchIndex::AddPart(const LivePart& part) {
     return;
   }
   slices_[entry.visible_range].push_back(entry);
+  coverage_.AddPart(part);
   days_[GetDayKey(part.entry)].push_back(entry);
   last_merged_version_ = std::max(last_merged_version_, entry.last_insert_version);
 }
 
 void SearchIndex::RemovePart(const LivePart& part) {
   if (part.entry.level > 0) {
+    coverage_.RemovePart(part);
     EraseEntry(slices_, part.entry.visible_range, part);
     EraseEntry(days_, GetDayKey(part.entry), part);
     return;
@@ -363,7 +365,8 @@ bool SearchIndex::AppendRecentRows(uint64_t hash, TimeRange time_range, HashRang
 }
 
 PartList SearchIndex::SelectByShipment(uint64_t hash, TimeRange time_range, HashRange shard_range,
-                                       StampedRowList* recent_rows) const {
+                                       StampedRowList* recent_rows,
+                                       ShipmentLocation* location) const {
   constexpr size_t kTypicalPartCount = 64;
   PartList parts;
   parts.reserve(kTypicalPartCount);
@@ -371,11 +374,17 @@ PartList SearchIndex::SelectByShipment(uint64_t hash, TimeRange time_range, Hash
       !AppendRecentRows(hash, time_range, shard_range, *recent_rows, parts)) {
     AppendInsertParts(hash, time_range, parts);
   }
-  AppendMergedParts({hash, hash}, time_range, parts);
+  const bool has_match = location != nullptr && location->match;
+  if (has_match) {
+    coverage_.AppendUncoveredParts(hash, time_range, parts);
+  } else {
+    AppendMergedParts({hash, hash}, time_range, parts);
+  }
   ProbeBatch probes;
   for (const LivePart* part : parts) probes.AddProbe(*part, hash, std::nullopt);
   parts.clear();
   probes.VisitMatches([&](const LivePart& part, const PartProbe&) { parts.push_back(&part); });
+  if (has_match) coverage_.AppendCoveredParts(hash, time_range, *location, parts);
   return parts;
 }
 

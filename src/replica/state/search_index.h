@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "replica/state/directory_coverage.h"
 #include "replica/state/live_part.h"
 #include "replica/state/recent_rows.h"
 
@@ -41,13 +42,17 @@ class SearchIndex {
   // Call it once part is stored. It only makes searches faster.
   void CopyFilters(const LivePart& part);
 
+  DirectoryCoverage& GetCoverage() const { return coverage_; }
+
   // Each result may include missing parts.
 
   PartList SelectByRanges(HashRange hash_range, TimeRange time_range) const;
   // If recent_rows is set, it may get the rows of some insert parts, which the result then omits.
-  // shard_range contains hash, and is the same in every call.
+  // shard_range contains hash, and is the same in every call. If location has a match,
+  // GetCoverage() must have followed its directory.
   PartList SelectByShipment(uint64_t hash, TimeRange time_range, HashRange shard_range = {},
-                            StampedRowList* recent_rows = nullptr) const;
+                            StampedRowList* recent_rows = nullptr,
+                            ShipmentLocation* location = nullptr) const;
   // keys must be sorted by time. Omits the parts with no row inserted after checked_version. The
   // filter probes of one call are limited, and further parts are selected by their ranges alone.
   RowMatches SelectByRows(std::span<const RowKey> keys, LogIndex checked_version) const;
@@ -108,7 +113,8 @@ class SearchIndex {
   // Both hold every other part.
   absl::btree_map<HashRange, std::vector<Entry>> slices_;
   absl::btree_map<int64_t, std::vector<Entry>> days_;
-  LogIndex last_merged_version_ = 0;  // At least the last insert version of each.
+  mutable DirectoryCoverage coverage_;  // A selection brings it up to date.
+  LogIndex last_merged_version_ = 0;    // At least the last insert version of each.
 };
 
 }  // namespace waybill

@@ -94,6 +94,16 @@ void DamageInjector::DamageSegments(Server& node) {
   DamageSomeFiles(node, kSegmentsDirectoryName, "damage.segment");
 }
 
+void DamageInjector::DamageIndexes(Server& node) {
+  for (const std::string& directory : ListFiles(node, kIndexesDirectoryName)) {
+    const std::vector<std::string> paths =
+        ListFiles(node, directory.substr(GetDataPath("").size()));
+    if (paths.empty()) continue;
+    world_.IncrementCounter("damage.index");
+    DamageFiles(node, {random_.DrawElement(paths)}, std::nullopt);
+  }
+}
+
 void DamageInjector::DamageJournals(Server& node) {
   if (random_.DrawBool(0.4)) return RemoveUnderRunningNode(node, kManifestsDirectoryName);
   DamageSomeFiles(node, kManifestsDirectoryName, "damage.journal");

@@ -21,6 +21,7 @@ class DamageInjector {
   void DamageAllParts(Server& node);
   void DamageSegments(Server& node);
   void DamageJournals(Server& node);
+  void DamageIndexes(Server& node);
   void AddStrayFile(Server& node, bool has_operations);
   // These crash the node first.
   void RemoveAllParts(Server& node);

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "index/index_catalog.h"
 #include "manifest/manifest.h"
 #include "part/part_merger.h"
 #include "storage/layout.h"
@@ -36,6 +37,18 @@ struct SplitPath {
   std::string_view directory_name;
   std::string_view file_name;
 };
+
+// A node notices a damaged or missing catalog only when it starts, so its runs may still be in use.
+bool IsCurrentIndexFile(const SimulatedDisk& disk, const std::string& path) {
+  if (!path.starts_with(GetDataPath(kIndexesDirectoryName))) return false;
+  const std::string_view name = SplitPath(path).file_name;
+  const auto catalog = DecodeCatalog(
+      disk.GetCachedContents(JoinPath(path.substr(0, path.rfind('/')), kCatalogFileName)));
+  return name == kCatalogFileName || !catalog.ok() ||
+         std::ranges::any_of(catalog->runs, [&](const CatalogRun& run) {
+           return name == FormatRunFileName(run.number);
+         });
+}
 
 }  // namespace
 
@@ -173,7 +186,7 @@ StoredFiles ListStoredFiles(const SimulatedDisk& disk) {
     } else if (const auto replica_id = split_path.ParseJournalReplicaId()) {
       files.journal_replica_ids.insert(*replica_id);
     } else if (split_path.file_name != kIdentityFileName &&
-               split_path.file_name != kTopologyFileName) {
+               split_path.file_name != kTopologyFileName && !IsCurrentIndexFile(disk, path)) {
       files.temporary_paths.push_back(path);
     }
   }

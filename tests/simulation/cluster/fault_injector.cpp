@@ -245,6 +245,7 @@ void FaultInjector::InjectDataLoss(FaultKind kind, Server& node) {
     case FaultKind::kSegmentDamage:
       return damage_.DamageSegments(node);
     case FaultKind::kJournalDamage:
+      damage_.DamageIndexes(node);
       return damage_.DamageJournals(node);
     default:
       WAYBILL_CHECK(kind == FaultKind::kDuplicateProcess);

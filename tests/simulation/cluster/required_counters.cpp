@@ -83,6 +83,7 @@ std::vector<std::string> ListUnreachedCounters(const CounterMap& counters, uint6
                                     "damage.all_parts_missing",
                                     "damage.directory_removal",
                                     "damage.emptying",
+                                    "damage.index",
                                     "damage.inversion",
                                     "damage.journal",
                                     "damage.live_removal.manifests",

@@ -54,6 +54,11 @@ NodeOptions DrawNodeOptions(Random& random) {
   store.cache.byte_count = random.DrawChoice({1 * kKiB, 16 * kKiB, 64 * kMiB});
   store.cache.open_file_count = random.DrawChoice<size_t>({2, 16, 4096});
 
+  store.cache.root_byte_count = store.cache.byte_count == 16 * kKiB ? 8 * kKiB : 0;
+  options.replica.index = {.idle_delay = 1s,
+                           .directory_part_age = store.spill_delay == 50ms ? 0ms : 300ms,
+                           .min_directory_part_count = 1};
+
   WriteOptions& write = options.replica.write;
   write.group_interval = random.DrawChoice<Duration>({1ms, 8ms, 30ms});
   if (write.group_interval == 8ms) write.max_parts_in_flight = 2;

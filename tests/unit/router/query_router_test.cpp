@@ -51,8 +51,9 @@ class QueryNode final : private SnapshotProvider, private WorkerPool {
     return snapshots_.SelectParts(hashes, times);
   }
   StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash, TimeRange& times,
-                                                         StampedRowList* rows) override {
-    return snapshots_.SelectShipmentParts(hash, times, rows);
+                                                         StampedRowList* rows,
+                                                         ShipmentLocation& location) override {
+    return snapshots_.SelectShipmentParts(hash, times, rows, location);
   }
   StatusOr<LogIndex> GetManifestVersion(HashRange hashes) const override {
     return snapshots_.GetManifestVersion(hashes);

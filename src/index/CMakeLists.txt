@@ -1,0 +1,1 @@
+waybill_add_layer(index waybill_storage)

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "index/index_kind.h"
+#include "runtime/runtime.h"
+#include "storage/disk_space_monitor.h"
+#include "storage/path_guard.h"
+
+namespace waybill {
+
+struct LoadedIndex {
+  IndexCatalog catalog;
+  std::vector<std::shared_ptr<const IndexRun>> runs;
+};
+
+struct RunInput {
+  uint64_t number = 0;
+  std::vector<NumberedPart> parts;
+  std::vector<std::shared_ptr<const IndexRun>> runs;
+  std::vector<IndexedPart> kept_parts;  // For IndexKind::CreateFilter.
+};
+
+struct BuiltRun {
+  uint64_t number = 0;
+  std::shared_ptr<const IndexRun> run;
+};
+
+// The I/O of one index, as paced background jobs. Only the event loop thread may call it.
+class IndexFiles {
+ public:
+  // bytes_per_second limits the cost that PostingSource::ReadPostings reports.
+  IndexFiles(Runtime& runtime, DiskSpaceMonitor& disk_space, SharedPathGuard guard,
+             std::string directory, std::shared_ptr<const IndexKind> kind,
+             uint64_t bytes_per_second)
+      : runtime_(runtime),
+        disk_space_(disk_space),
+        guard_(std::move(guard)),
+        directory_(std::move(directory)),
+        kind_(std::move(kind)),
+        bytes_per_second_(bytes_per_second) {}
+
+  const std::string& GetDirectory() const { return directory_; }
+
+  // The result is empty if the index is missing, damaged or of another definition.
+  Task<StatusOr<LoadedIndex>> LoadIndex();
+  // Sets failed_part if one of input.parts cannot be read.
+  Task<StatusOr<BuiltRun>> BuildRun(RunInput input, std::optional<PartId>& failed_part);
+  // Sets the definition.
+  Task<Status> StoreCatalog(IndexCatalog catalog);
+  // First waits for the readers of retired_runs. Without kept_runs, it removes the directory.
+  Task<Status> RemoveOtherRuns(std::vector<CatalogRun> kept_runs,
+                               std::vector<std::shared_ptr<const IndexRun>> retired_runs);
+
+ private:
+  Runtime& runtime_;
+  DiskSpaceMonitor& disk_space_;
+  SharedPathGuard guard_;
+  std::string directory_;
+  std::shared_ptr<const IndexKind> kind_;
+  uint64_t bytes_per_second_;
+};
+
+// Removes the other files of directory. Without kept_names, it removes the directory too.
+Task<Status> RemoveIndexFiles(Runtime& runtime, SharedPathGuard guard, std::string directory,
+                              std::set<std::string> kept_names = {});
+
+}  // namespace waybill
