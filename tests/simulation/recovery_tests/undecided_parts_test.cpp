@@ -48,6 +48,7 @@ class UndecidedPartsTest : public RecoveryFixture {
       }
     }
     CountLostInserts(last_index);
+    lost_head_index_ = log_store_.GetContents().head.index;
     log_store_.RestoreContents(copies.at(last_index));
     ForgetToken();
   }
@@ -91,6 +92,7 @@ class UndecidedPartsTest : public RecoveryFixture {
 
   std::function<void()> before_outage_ = [] {};
   LogIndex min_surviving_index_ = 0;
+  LogIndex lost_head_index_ = 0;
   int lost_insert_count_ = 0;
 
  private:
@@ -163,6 +165,9 @@ TEST_P(UndecidedPartsTest, OldLogAfterMergesBesideFullJournals) {
   for (Server* coordinator : cluster_.GetCoordinators()) StartServer(*coordinator);
   ExpectCompleteReads(/*should_interrupt=*/false);
   WaitUntilReady();
+  // The last check passes the index of the newest token, which is refused above the log's head.
+  ASSERT_TRUE(
+      world_.RunUntil([&] { return log_store_.GetContents().head.index > lost_head_index_; }));
   FinishTest();
 }
 
