@@ -153,3 +153,26 @@ no failed request. The case with the coordinators has only 1.2 s to spare.
 A run on an oversubscribed host, whose virtual CPUs waited 2,537 s in 321 s, could not carry the load:
 the rack was ready in 3.1 s, but latency grew to 17 s, and the case with the coordinators did not
 finish within its 25 s of load.
+
+## The stall at a rack's return
+
+At 48 x 3 on one machine, writes waited 1.1 to 1.3 s when a rack returned. These figures are from a busy machine.
+
+The slowest commits of a 12 x 3 run, from the writers' logs, took 380 to 440 ms, 0.6 s after the start. No stage stood out:
+115 to 265 ms behind earlier parts, 40 to 120 ms for the syncs, 80 to 150 ms for the coordinator, and up to 55 ms for an
+encoding that normally takes under one. None was repeated. So no step waited for the returning nodes; all were slow.
+
+The simulator agrees. With a machine for each process and `MakeTypicalCosts`, the longest wait after the return is 60 to
+71 ms in three seeds, against 44 to 98 ms before the failure (`RackReturnTest`). I had expected the 16 concurrent fetches
+to delay the donors, and to need a limit. They do not, and have none.
+
+What a returning node took from a shared machine, at one shard's standard load:
+
+| resource | each node | 48 nodes | change |
+|---|---|---|---|
+| Writes before it serves | Nearly all of its three segments of 4 MiB, rewritten in place | About 0.5 GB, which the commits' syncs have to flush | Only the last write of each segment can be in doubt. A mark in the padding shows where it starts. |
+| Reads before it serves | 12.6 MB | 0.6 GB | None: the scan for damaged headers needs every block. |
+| CPU time beyond the steady rate | 0.13 s, of which a fifth zeroes huge pages and a fifth loads 70 libraries | 6 s, within half a second | None. Spacing the starts in `local start` was written and dropped: real machines return at once. |
+
+Rejected on paper: no rewrite at all, because a virtual disk may lose a block whose flush has failed although direct reads
+return it; and a limit on the size of a write, which would cap the throughput of a slow disk.

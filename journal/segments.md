@@ -66,7 +66,8 @@ Recovery first only synced each segment. The simulated disk, like Linux's page c
 clean when its sync fails. The next run then reads a record that is not on the disk, syncs nothing,
 and counts as its holder. Recovery now rewrites the same bytes in place before the sync. That relies
 on a torn write of identical bytes changing nothing. Copying the segment would avoid this
-assumption, but a node with a full disk could then not start.
+assumption, but a node with a full disk could then not start. On btrfs neither could it with the rewrite, so a lack of
+space now ends the rewrite. Such a file system links a block into its file only after writing it (reasoned).
 
 ## Other figures
 

@@ -85,6 +85,10 @@ void SegmentFile::AppendRecords(uint64_t offset, std::span<const std::shared_ptr
   bytes.reserve(size);
   for (const auto& part : parts) {
     AppendSegmentRecord(identity_, part->GetInfo().id, part->GetMemoryBytes(), offset, bytes);
+    // The first write of a new file includes the file's header, which no sync has covered.
+    if (&part == parts.data() && offset != 0) {
+      MarkFirstRecordOfWrite(identity_.generation, offset, part->GetMemoryBytes().size(), bytes);
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 #include "storage/segment_format.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "common/bytes.h"
@@ -154,7 +155,32 @@ void AddHeaderlessRecords(std::string_view bytes, uint64_t gap_offset, bool is_l
   }
 }
 
+// Empty if the record's padding has no room for it.
+std::string MakeWriteMark(uint64_t generation, uint64_t record_offset, uint64_t payload_size) {
+  std::string mark;
+  AppendValue(mark, ComputeChecksum(GetValueBytes(generation), record_offset));
+  const uint64_t padding_size =
+      GetSegmentRecordSize(payload_size) - kSegmentRecordHeaderBytes - payload_size;
+  return padding_size >= mark.size() ? mark : "";
+}
+
 }  // namespace
+
+void MarkFirstRecordOfWrite(uint64_t generation, uint64_t record_offset, uint64_t payload_size,
+                            std::string& output) {
+  const std::string mark = MakeWriteMark(generation, record_offset, payload_size);
+  output.replace(output.size() - mark.size(), mark.size(), mark);
+}
+
+uint64_t FindSyncedOffset(std::string_view bytes, uint64_t generation,
+                          std::span<const SegmentRecord> records) {
+  for (const SegmentRecord& record : std::views::reverse(records)) {
+    const std::string mark = MakeWriteMark(generation, record.offset, record.payload.size());
+    const uint64_t end_offset = record.offset + GetSegmentRecordSize(record.payload.size());
+    if (!mark.empty() && bytes.substr(0, end_offset).ends_with(mark)) return record.offset;
+  }
+  return 0;
+}
 
 std::string EncodeSegmentHeader(const SegmentIdentity& identity) {
   std::string bytes;

@@ -51,6 +51,14 @@ bool HasSegmentHeader(std::string_view bytes);
 void AppendSegmentRecord(const SegmentIdentity& identity, PartId part_id, std::string_view payload,
                          uint64_t output_offset, std::string& output);
 
+// Marks the record that output ends with, which starts at the file offset record_offset, as the
+// first of a write that followed a successful sync. Has no effect if its padding has no room.
+void MarkFirstRecordOfWrite(uint64_t generation, uint64_t record_offset, uint64_t payload_size,
+                            std::string& output);
+// The file offset before which all of records, the result of ScanSegment for bytes, were synced.
+uint64_t FindSyncedOffset(std::string_view bytes, uint64_t generation,
+                          std::span<const SegmentRecord> records);
+
 // Returns the record of generation that begins at the file offset offset, if its header is valid.
 // bytes holds the file from that offset on. Fails only with kUnimplemented, for an unknown format.
 StatusOr<std::optional<SegmentRecord>> ParseSegmentRecord(std::string_view bytes, uint64_t offset,

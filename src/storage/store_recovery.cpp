@@ -26,16 +26,22 @@ StatusOr<std::string> ReadSegmentFile(FileSystem& file_system, const std::string
   return bytes;
 }
 
-// A sync alone is not enough: after an earlier run's failed sync, a cache may return bytes that it
-// no longer considers dirty. A torn write of identical bytes changes nothing.
+// For the last write, a sync alone is not enough: after an earlier run's failed sync, a cache may
+// return bytes that it no longer considers dirty. A torn write of identical bytes changes nothing.
 Status PersistRecords(FileSystem& file_system, const std::string& path, std::string_view bytes,
-                      const SegmentRecord& last_record) {
+                      uint64_t generation, std::span<const SegmentRecord> records) {
   ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kUpdateDirect));
-  const size_t end_offset = last_record.payload.data() + last_record.payload.size() - bytes.data();
-  for (uint64_t offset = 0; offset < end_offset; offset += kRequestBytes) {
-    std::string chunk(bytes.substr(offset, kRequestBytes));
+  const uint64_t end_offset =
+      records.back().offset + GetSegmentRecordSize(records.back().payload.size());
+  for (uint64_t offset = FindSyncedOffset(bytes, generation, records); offset < end_offset;
+       offset += kRequestBytes) {
+    std::string chunk(bytes.substr(offset, std::min(kRequestBytes, end_offset - offset)));
     chunk.resize(RoundUpToBlock(chunk.size()));
-    RETURN_IF_ERROR(file->WriteAt(offset, chunk));
+    const Status status = file->WriteAt(offset, chunk);
+    // Only a copy-on-write file system needs space for an overwrite. It links new blocks into a
+    // file only after they were written, so there the sync suffices.
+    if (absl::IsResourceExhausted(status)) break;
+    RETURN_IF_ERROR(status);
   }
   return file->SyncData();
 }
@@ -188,7 +194,7 @@ class StoreScanner {
     }
     RejectDamagedHeaders(bytes, records, segment);
     if (io_error.ok() && !segment.parts.empty()) {
-      io_error = PersistRecords(file_system_, path, bytes, records.back());
+      io_error = PersistRecords(file_system_, path, bytes, generation, records);
     }
     if (absl::IsInternal(io_error)) {
       RETURN_IF_ERROR(ReplaceSegment(entry.name, bytes, io_error));

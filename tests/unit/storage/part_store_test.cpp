@@ -403,6 +403,35 @@ TEST_F(PartStoreTest, PartQueuedBehindAFailedSyncIsNotWritten) {
   EXPECT_FALSE(store->HasPart(queued_part->GetInfo().id));
 }
 
+TEST_F(PartStoreTest, StartRewritesOnlyTheLastWriteOfASegment) {
+  const auto count_start_bytes = [this] {
+    store.reset();
+    process.Crash();
+    const uint64_t initial_count = disk.GetTransferredByteCount();
+    OpenStore();
+    return disk.GetTransferredByteCount() - initial_count;
+  };
+  world.RunFor(1s);  // For the spare segments.
+  ASSERT_OK(AddDurably(MakeTestPart(2)));
+  ASSERT_OK(AddDurably(MakeTestPart(3)));
+  ASSERT_OK(AddDurably(part));
+  uint64_t segment_bytes = 0;
+  for (const auto& [path, bytes] : disk.TakeSnapshot().files) {
+    if (path.ends_with(".segment")) segment_bytes += bytes.size();
+  }
+  EXPECT_EQ(count_start_bytes(),
+            segment_bytes + GetSegmentRecordSize(part->GetMemoryBytes().size()));
+}
+
+TEST_F(PartStoreTest, StartNeedsNoSpaceForAnOverwrite) {
+  ASSERT_OK(AddDurably(part));
+  store.reset();
+  process.Crash();
+  disk.GetOptions().full_path_prefix = kTestDirectory;
+  OpenStore();
+  EXPECT_TRUE(HasIntactPart(part));
+}
+
 TEST_F(PartStoreTest, FailedSyncIsReportedAndStopsWrites) {
   ASSERT_OK(AddDurably(MakeTestPart(2)));
   world.RunFor(1s);
