@@ -7,6 +7,7 @@
 #include "cli/client/json_requests.h"
 #include "cli/coordinator_call.h"
 #include "cli/local/local_cluster.h"
+#include "cli/roll/command_fleet.h"
 #include "coordinator/offline_finalize.h"
 #include "gateway/json/upgrade_json.h"
 #include "manifest/upgrade_rules.h"
@@ -127,6 +128,16 @@ Status RunUpgradeStatus(const UpgradeOptions& options, OutputFormat format) {
     ASSIGN_OR_RETURN(Json current, FetchJsonObject(options.connection, {.target = "/v1/upgrade"}));
     if (GetCount(current, "target_version") >= kMaxClusterVersion) status = std::move(current);
   }
+  format == OutputFormat::kJson ? PrintJson(status) : PrintText(FormatUpgradeStatus(status));
+  return OkStatus();
+}
+
+Status RunUpgradeRoll(const UpgradeOptions& options, OutputFormat format) {
+  ASSIGN_OR_RETURN(const CoordinatorCallOptions call, FindCoordinators(options));
+  ASSIGN_OR_RETURN(const auto fleet, CreateCommandFleet(options.restart_command,
+                                                        {call.addresses, call.tls_directory}));
+  ASSIGN_OR_RETURN(const proto::Topology topology, RunRollingRestart(*fleet, options.restart));
+  const Json status = RenderUpgradeStatus(topology);
   format == OutputFormat::kJson ? PrintJson(status) : PrintText(FormatUpgradeStatus(status));
   return OkStatus();
 }

@@ -170,6 +170,14 @@ CLI::Option* AddDurationFlag(CLI::App& command, const std::string& name, Duratio
       ->default_str(fmt::to_string(value / (1.0 * unit)));
 }
 
+void AddBatchSizeFlag(CLI::App& command, std::optional<size_t>& batch_size) {
+  constexpr int64_t kMaxBatchSize = 2000;
+  command
+      .add_option("--batch-size", batch_size,
+                  "Most nodes of one rack that restart together; by default, one in 16 of all")
+      ->check(MakeRangeValidator(1, kMaxBatchSize));
+}
+
 CLI::Option* AddListFlag(CLI::App& command, const std::string& name,
                          std::vector<std::string>& values, const std::string& description) {
   // Without allow_extra_args(false), the flag would consume the positional arguments after it.

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -62,6 +63,9 @@ std::string CheckNotEmpty(const std::string& text);
 
 // Accepts the numbers from minimum to maximum.
 CLI::Validator MakeRangeValidator(int64_t minimum, int64_t maximum);
+
+// Of a rolling restart.
+void AddBatchSizeFlag(CLI::App& command, std::optional<size_t>& batch_size);
 
 // Adds a flag whose value is a decimal number of units, from minimum to one day.
 CLI::Option* AddDurationFlag(CLI::App& command, const std::string& name, Duration& value,

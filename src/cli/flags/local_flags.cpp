@@ -88,18 +88,15 @@ void AddNodeCreationCommand(CommandSet& commands, CLI::App& local) {
 }
 
 void AddUpgradeCommand(CommandSet& commands, CLI::App& local) {
-  auto& options = commands.CreateOptions<RollingRestartOptions>();
+  auto& options = commands.CreateOptions<LocalUpgradeOptions>();
   CLI::App& command = commands.AddCommand(
       local, "upgrade", "Upgrade or roll back: restart each process when it is safe to stop",
       [&](OutputFormat format) { return RunLocalUpgrade(options, format); });
   AddDirectoryFlag(command, options.directory);
   command.add_option("--binary", options.binary_path, "waybill executable for every process")
       ->required();
-  command
-      .add_option("--batch-size", options.batch_size,
-                  "Most nodes of one rack that restart together; by default, one in 16 of all")
-      ->check(MakeRangeValidator(1, kMaxCount));
-  AddDurationFlag(command, "--timeout", options.timeout, 1s, 0,
+  AddBatchSizeFlag(command, options.restart.batch_size);
+  AddDurationFlag(command, "--timeout", options.restart.timeout, 1s, 0,
                   "Seconds to wait until a process is safe to stop, or healthy again");
 }
 

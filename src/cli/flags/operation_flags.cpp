@@ -143,6 +143,21 @@ void AddUpgradeCommands(CommandSet& commands) {
   auto& options = commands.CreateOptions<UpgradeOptions>();
   AddClientCommand(commands, "status", "Show the cluster version and the binary of each process",
                    options, RunUpgradeStatus, &group);
+  CLI::App& roll = AddClientCommand(
+      commands, "roll", "Upgrade or roll back: restart each process when it is safe to stop",
+      options, RunUpgradeRoll, &group);
+  roll.add_option(
+          "--exec", options.restart_command,
+          "Shell command that restarts the process {name} of the {role} node, coordinator or etcd")
+      ->required();
+  AddBatchSizeFlag(roll, options.restart.batch_size);
+  AddDurationFlag(
+      roll, "--wait-timeout", options.restart.timeout, 1s, 0,
+      "Seconds to wait for a command, or until a process is safe to stop or healthy again");
+  AddListFlag(roll, "--coordinators", options.coordinator_addresses,
+              "HOST:PORT of each coordinator")
+      ->excludes("--dir", "--endpoint");
+  AddAdminTlsFlag(roll, options.tls_directory)->excludes("--dir");
   CLI::App& finalize = AddClientCommand(commands, "finalize",
                                         "Switch on the new formats, which rules out a rollback",
                                         options, RunUpgradeFinalize, &group);

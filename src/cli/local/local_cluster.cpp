@@ -149,7 +149,7 @@ Status LocalCluster::WaitUntilReady(const UpOptions& options) {
   processes.insert(processes.end(), nodes.begin(), nodes.end());
   readiness.check_progress = MakeProgressCheck(processes, options.stop_flag);
   RETURN_IF_ERROR(WaitForNodes(layout_, nodes, readiness));
-  return WaitForShards(layout_, readiness);
+  return WaitForShards(layout_.ListCoordinatorAddresses(), readiness);
 }
 
 std::string LocalCluster::GetProcessDirectory(const LocalProcess& process) const {

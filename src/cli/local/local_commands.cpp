@@ -148,9 +148,10 @@ Status RunLocalStop(const std::string& directory, const std::vector<std::string>
   return PrintResult(cluster, format, FormatProcessTable(cluster, processes));
 }
 
-Status RunLocalUpgrade(const RollingRestartOptions& options, OutputFormat format) {
+Status RunLocalUpgrade(const LocalUpgradeOptions& options, OutputFormat format) {
   RETURN_IF_ERROR(ContinueInNewSession());
-  ASSIGN_OR_RETURN(const proto::Topology topology, RunRollingRestart(options));
+  ASSIGN_OR_RETURN(const auto fleet, CreateLocalFleet(options));
+  ASSIGN_OR_RETURN(const proto::Topology topology, RunRollingRestart(*fleet, options.restart));
   ASSIGN_OR_RETURN(const auto cluster, LocalCluster::Open(options.directory, Access::kRead));
   return PrintResult(cluster, format,
                      fmt::format("Every process runs {}. The cluster version is {}.\n{}",

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cli/local/local_cluster.h"
-#include "cli/local/rolling_restart.h"
+#include "cli/local/local_fleet.h"
 #include "process/output.h"
 
 namespace waybill {
@@ -25,7 +25,7 @@ Status RunLocalStart(const std::string& directory, const std::vector<std::string
                      const StartOptions& options, bool should_wait, OutputFormat format);
 Status RunLocalStop(const std::string& directory, const std::vector<std::string>& names,
                     OutputFormat format);
-Status RunLocalUpgrade(const RollingRestartOptions& options, OutputFormat format);
+Status RunLocalUpgrade(const LocalUpgradeOptions& options, OutputFormat format);
 Status RunLocalList(const std::string& directory, OutputFormat format);
 
 }  // namespace waybill

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/client/json_members.h"
+#include "cli/roll/fleet.h"
 #include "common/url.h"
 #include "coordinator/log/etcd_log.h"
 #include "coordinator_client/coordinator_client.h"
@@ -40,16 +41,19 @@ Status CheckNodesAreUp(std::span<const LocalProcess> nodes,
   return OkStatus();
 }
 
-Status CheckRegistration(const std::string& name, LogIndex topology_version,
+Status CheckRegistration(const FleetProcess& restarted, LogIndex topology_version,
                          const proto::ClusterStatusResponse& status) {
   for (const proto::Process& process : status.topology().processes()) {
-    if (process.name() == name && process.incarnation() > topology_version) return OkStatus();
+    if (process.name() == restarted.name &&
+        (process.role() == proto::ROLE_NODE) == (restarted.role == ProcessRole::kNode) &&
+        process.incarnation() > topology_version)
+      return OkStatus();
   }
-  return MakeError(StatusCode::kUnavailable, "{} has not registered", name);
+  return MakeError(StatusCode::kUnavailable, "{} has not registered", restarted.name);
 }
 
 // An operation may take hours, and a full disk needs an operator, so neither is awaited.
-Status CheckShardsAreReady(const ClusterLayout& layout,
+Status CheckShardsAreReady(const CoordinatorAddresses& coordinators,
                            const proto::ClusterStatusResponse& response) {
   const Json status = RenderClusterStatus(response);
   for (const Json& problem : GetArray(status, "problems")) {
@@ -60,7 +64,7 @@ Status CheckShardsAreReady(const ClusterLayout& layout,
                      "the cluster is not healthy: {}; see `waybill status`",
                      FormatCell(problem, "summary"));
   }
-  if (GetArray(status, "coordinators").size() >= layout.ListCoordinatorAddresses().size()) {
+  if (GetArray(status, "coordinators").size() >= coordinators.size()) {
     return OkStatus();
   }
   return absl::UnavailableError("a coordinator has not registered");
@@ -104,10 +108,10 @@ class Poller {
     }
   }
 
-  Task<StatusOr<proto::ClusterStatusResponse>> PollStatus(const ClusterLayout& layout,
+  Task<StatusOr<proto::ClusterStatusResponse>> PollStatus(CoordinatorAddresses addresses,
                                                           StatusCheck check_status = nullptr) {
     RpcClient rpc(runtime_);
-    CoordinatorClient coordinators(runtime_, rpc, layout.ListCoordinatorAddresses());
+    CoordinatorClient coordinators(runtime_, rpc, addresses);
     while (true) {
       const auto reply = co_await coordinators.Call(kClusterStatusMethod, {});
       const Status status = reply.ok() && check_status ? check_status(*reply) : reply.status();
@@ -147,7 +151,7 @@ Task<StatusOr<proto::ClusterStatusResponse>> PollCoordinators(Runtime& runtime,
     }
   }
   CO_RETURN_IF_ERROR(co_await CheckLogExists(runtime, etcd_urls, options.tls));
-  CO_ASSIGN_OR_RETURN(auto status, co_await poller.PollStatus(layout));
+  CO_ASSIGN_OR_RETURN(auto status, co_await poller.PollStatus(layout.ListCoordinatorAddresses()));
   // The coordinators of an older binary serve such a cluster.
   if (IsServed(status.topology()) || status.coordinator_error().empty()) co_return status;
   co_return MakeError(StatusCode::kFailedPrecondition, "the processes are running, but {}",
@@ -160,38 +164,41 @@ Task<Status> PollNodes(Runtime& runtime, const ClusterLayout& layout,
   for (const LocalProcess& node : nodes) {
     CO_RETURN_IF_ERROR(co_await poller.PollUrl(node.name, node.GetHttpUrl(), "/readyz"));
   }
-  co_return (co_await poller.PollStatus(layout, std::bind_front(CheckNodesAreUp, nodes))).status();
+  co_return (co_await poller.PollStatus(layout.ListCoordinatorAddresses(),
+                                        std::bind_front(CheckNodesAreUp, nodes)))
+      .status();
 }
 
 Task<StatusOr<proto::ClusterStatusResponse>> PollAnyStatus(Runtime& runtime,
-                                                           const ClusterLayout& layout,
+                                                           const CoordinatorAddresses& coordinators,
                                                            const ReadinessOptions& options) {
   Poller poller(runtime, options);
-  co_return co_await poller.PollStatus(layout);
+  co_return co_await poller.PollStatus(coordinators);
 }
 
-Task<Status> PollRestart(Runtime& runtime, const ClusterLayout& layout,
-                         std::span<const LocalProcess> processes, LogIndex topology_version,
+Task<Status> PollRestart(Runtime& runtime, const CoordinatorAddresses& coordinators,
+                         std::span<const FleetProcess> processes, LogIndex topology_version,
                          const ReadinessOptions& options) {
   Poller poller(runtime, options);
-  for (const LocalProcess& process : processes) {
+  for (const FleetProcess& process : processes) {
     const bool is_etcd = process.role == ProcessRole::kEtcd;
-    if (process.role != ProcessRole::kCoordinator) {
-      CO_RETURN_IF_ERROR(co_await poller.PollUrl(process.name, process.GetHttpUrl(),
-                                                 is_etcd ? "/health" : "/readyz"));
-      continue;
+    if (!is_etcd) {
+      const auto check_status = std::bind_front(CheckRegistration, process, topology_version);
+      CO_RETURN_IF_ERROR((co_await poller.PollStatus(coordinators, check_status)).status());
     }
-    const auto check_status = std::bind_front(CheckRegistration, process.name, topology_version);
-    CO_RETURN_IF_ERROR((co_await poller.PollStatus(layout, check_status)).status());
+    if (process.role == ProcessRole::kCoordinator) continue;
+    CO_RETURN_IF_ERROR(
+        co_await poller.PollUrl(process.name, process.http_url, is_etcd ? "/health" : "/readyz"));
   }
   co_return options.check_progress();
 }
 
-Task<Status> PollShards(Runtime& runtime, const ClusterLayout& layout,
+Task<Status> PollShards(Runtime& runtime, const CoordinatorAddresses& coordinators,
                         const ReadinessOptions& options) {
   Poller poller(runtime, options);
   CO_RETURN_IF_ERROR(
-      (co_await poller.PollStatus(layout, std::bind_front(CheckShardsAreReady, layout))).status());
+      (co_await poller.PollStatus(coordinators, std::bind_front(CheckShardsAreReady, coordinators)))
+          .status());
   co_return options.check_progress();
 }
 
@@ -213,14 +220,16 @@ StatusOr<std::vector<LocalProcess>> WaitForCoordinators(const ClusterLayout& lay
   return forgotten_nodes;
 }
 
-StatusOr<proto::ClusterStatusResponse> WaitForStatus(const ClusterLayout& layout,
+StatusOr<proto::ClusterStatusResponse> WaitForStatus(const CoordinatorAddresses& coordinators,
                                                      const ReadinessOptions& options) {
-  return RunTaskWithTls(options.tls, PollAnyStatus, layout, options);
+  return RunTaskWithTls(options.tls, PollAnyStatus, coordinators, options);
 }
 
-Status WaitForRestart(const ClusterLayout& layout, std::span<const LocalProcess> processes,
-                      LogIndex topology_version, const ReadinessOptions& options) {
-  return RunTaskWithTls(options.tls, PollRestart, layout, processes, topology_version, options);
+Status WaitForRestart(const CoordinatorAddresses& coordinators,
+                      std::span<const FleetProcess> processes, LogIndex topology_version,
+                      const ReadinessOptions& options) {
+  return RunTaskWithTls(options.tls, PollRestart, coordinators, processes, topology_version,
+                        options);
 }
 
 Status WaitForNodes(const ClusterLayout& layout, std::span<const LocalProcess> nodes,
@@ -229,8 +238,8 @@ Status WaitForNodes(const ClusterLayout& layout, std::span<const LocalProcess> n
   return RunTaskWithTls(options.tls, PollNodes, layout, nodes, options);
 }
 
-Status WaitForShards(const ClusterLayout& layout, const ReadinessOptions& options) {
-  return RunTaskWithTls(options.tls, PollShards, layout, options);
+Status WaitForShards(const CoordinatorAddresses& coordinators, const ReadinessOptions& options) {
+  return RunTaskWithTls(options.tls, PollShards, coordinators, options);
 }
 
 }  // namespace waybill

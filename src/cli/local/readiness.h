@@ -1,4 +1,4 @@
-// Waits for the processes of a local cluster. Each wait ends early if check_progress, which is
+// Waits for the processes of a cluster. Each wait ends early if check_progress, which is
 // called periodically, returns an error. The status comes from the coordinators, so no wait needs
 // an API key.
 #pragma once
@@ -12,6 +12,9 @@
 
 namespace waybill {
 
+struct FleetProcess;
+using CoordinatorAddresses = std::vector<std::string>;
+
 struct ReadinessOptions {
   Duration timeout;
   std::function<Status()> check_progress;
@@ -24,18 +27,19 @@ StatusOr<std::vector<LocalProcess>> WaitForCoordinators(const ClusterLayout& lay
                                                         const ReadinessOptions& options);
 
 // Waits until a coordinator answers.
-StatusOr<proto::ClusterStatusResponse> WaitForStatus(const ClusterLayout& layout,
+StatusOr<proto::ClusterStatusResponse> WaitForStatus(const CoordinatorAddresses& coordinators,
                                                      const ReadinessOptions& options);
 
 // Waits until each of processes serves in a run that began after topology_version.
-Status WaitForRestart(const ClusterLayout& layout, std::span<const LocalProcess> processes,
-                      LogIndex topology_version, const ReadinessOptions& options);
+Status WaitForRestart(const CoordinatorAddresses& coordinators,
+                      std::span<const FleetProcess> processes, LogIndex topology_version,
+                      const ReadinessOptions& options);
 
 // Waits until each of nodes is ready, and the coordinators have its heartbeat.
 Status WaitForNodes(const ClusterLayout& layout, std::span<const LocalProcess> nodes,
                     const ReadinessOptions& options);
 
 // Waits until the cluster is healthy, apart from replicas that are seeding or leaving.
-Status WaitForShards(const ClusterLayout& layout, const ReadinessOptions& options);
+Status WaitForShards(const CoordinatorAddresses& coordinators, const ReadinessOptions& options);
 
 }  // namespace waybill

@@ -1,0 +1,115 @@
+"""`waybill upgrade roll`, with a command that restarts the processes of a local cluster."""
+
+import contextlib
+import subprocess
+
+import pytest
+
+from harness.commands import BINARY_PATH
+from harness.load import run_load
+from harness.releases import get_previous_binary
+from harness.upgrades import list_outdated_processes, start_previous_release
+from harness.waiting import wait_until
+
+PROCESS_COUNT = 9  # Three of each role.
+
+
+class RestartScript:
+    """Logs each restart. It blocks or fails while a file names the process."""
+
+    def __init__(self, cluster, directory):
+        self.cluster = cluster
+        self.directory = directory
+        self.log_path = directory / "restarts.log"
+        self.log_path.touch()
+        self.set_binary(BINARY_PATH)
+        (directory / "restart.sh").write_text(f"""
+            set -e
+            cd '{directory}'
+            echo "stop $1 $2" >> restarts.log
+            '{BINARY_PATH}' local stop "$1" --dir '{cluster.directory}'
+            [ ! -e "fail-$1" ] || exit 7
+            if [ -e "block-$1" ]; then touch blocked; exec sleep 100; fi
+            '{BINARY_PATH}' local start "$1" --dir '{cluster.directory}' --binary "$(cat binary)"
+            echo "start $1 $2" >> restarts.log
+        """)
+        command = f"exec sh {directory}/restart.sh {{name}} {{role}}"
+        self.arguments = ["upgrade", "roll", "--exec", command]
+
+    def set_binary(self, path):
+        (self.directory / "binary").write_text(str(path))
+
+    def run_roll(self, **options):
+        return self.cluster.run_command(*self.arguments, timeout_seconds=None, **options)
+
+    @contextlib.contextmanager
+    def start_roll(self):
+        command = [BINARY_PATH, *self.arguments, "--dir", self.cluster.directory]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+            try:
+                yield process
+            finally:
+                process.kill()
+
+    def take_log(self):
+        lines = [line.split() for line in self.log_path.read_text().splitlines()]
+        self.log_path.write_text("")
+        return lines
+
+    def take_stopped_names(self):
+        return [name for action, name, _ in self.take_log() if action == "stop"]
+
+
+@pytest.fixture
+def script(new_cluster, tmp_path):
+    start_previous_release(new_cluster, "--shards", 1)
+    return RestartScript(new_cluster, tmp_path)
+
+
+def test_concurrent_runs_restart_one_process_at_a_time(script, tmp_path):
+    cluster = script.cluster
+    urls = [cluster.get_api(name).url for name in cluster.list_processes("node")]
+    with run_load(urls, tmp_path), script.start_roll() as other_run:
+        script.run_roll()
+        assert other_run.wait() == 0
+    log = script.take_log()
+    assert [action for action, _, _ in log] == ["stop", "start"] * 2 * PROCESS_COUNT
+    expected_roles = ["coordinator"] * 3 + ["etcd"] * 3 + ["node"] * 3
+    assert [role for _, _, role in log[::2]] == expected_roles * 2
+    assert not list_outdated_processes(cluster)
+    assert cluster.run_json_command("upgrade", "status")["cluster_version"] == 3
+
+
+def test_run_after_a_killed_one_starts_with_its_batch(script, tmp_path):
+    (tmp_path / "block-node-1").touch()
+    with script.start_roll() as killed_run:
+        wait_until(
+            lambda: (tmp_path / "blocked").exists() or killed_run.poll() is not None,
+            "the stop of node-1",
+            timeout_seconds=200,
+        )
+    assert script.take_stopped_names()[-2:] == ["node-0", "node-1"]
+    (tmp_path / "block-node-1").unlink()
+    script.run_roll()
+    assert script.take_stopped_names() == ["node-1", "node-2"]
+    assert not list_outdated_processes(script.cluster)
+
+
+def test_rollback_after_a_halt_restarts_the_finished_processes_too(script, tmp_path):
+    (tmp_path / "fail-node-1").touch()
+    result = script.run_roll(expected_exit_code=1)
+    assert "the command for node-1: its exit code is 7" in result.stderr
+    script.take_log()
+    (tmp_path / "fail-node-1").unlink()
+    script.set_binary(get_previous_binary())
+    script.run_roll()
+    names = script.take_stopped_names()
+    assert names[0] == "node-1"
+    assert len(set(names)) == len(names) == PROCESS_COUNT
+    processes = script.cluster.run_json_command("upgrade", "status")["processes"]
+    assert {process["binary_version"][0] for process in processes} == {"3"}
+
+
+def test_command_without_a_name_is_refused(cluster):
+    result = cluster.run_command("upgrade", "roll", "--exec", "true", expected_exit_code=1)
+    assert "--exec lacks {name}" in result.stderr
