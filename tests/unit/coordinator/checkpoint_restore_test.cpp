@@ -222,7 +222,7 @@ TEST_P(CheckpointRestoreTest, RestoresTheExactStateAcrossExpiries) {
 INSTANTIATE_TEST_SUITE_P(Seeds, CheckpointRestoreTest, testing::Range<uint64_t>(1, 21));
 
 TEST(TopologyDeltaTest, NamesEveryFieldOfTheTopology) {
-  EXPECT_EQ(proto::Topology::descriptor()->field_count(), 13) << "update MakeTopologyDelta";
+  EXPECT_EQ(proto::Topology::descriptor()->field_count(), 14) << "update MakeTopologyDelta";
 }
 
 }  // namespace
