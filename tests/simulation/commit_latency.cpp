@@ -4,7 +4,9 @@
 #include <algorithm>
 #include <vector>
 
+#include "coordinator_client/relay_calls.h"
 #include "event/row.h"
+#include "rpc/frame.h"
 #include "simulation/cluster/realistic_profile.h"
 #include "simulation/cluster/simulation_logger.h"
 
@@ -15,24 +17,42 @@ namespace {
 // shard.
 constexpr Duration kBatchIntervalTimesShardCount = 96ms;
 constexpr size_t kRowsPerShard = 4;
+constexpr size_t kBatchEventCount = 1000;
+
+bool IsWriteMethod(uint16_t id) {
+  return id == kWriteMethod.id || id == kReplicateMethod.id || id == kCommitMethod.id ||
+         id == kRelayWriteMethod.id || id == kRelayCommitMethod.id || id == kCommitGroupMethod.id;
+}
 
 class LatencyRun {
  public:
   LatencyRun(uint64_t seed, const Scenario& scenario) : world_(seed), scenario_(scenario) {}
 
   // Returns the sorted latencies.
-  std::vector<Duration> MeasureLatencies(Duration duration) {
-    ApplyRealisticDelays(cluster_);
+  std::vector<Duration> MeasureLatencies(Duration duration, Duration mean_pause_interval) {
+    world_.SetStreamObserverFactory([this]() -> StreamObserver {
+      return [this, decoder = FrameDecoder()](bool is_from_client, std::string_view bytes) mutable {
+        const auto count_call = [this](const FrameHeader& header, std::string_view) {
+          call_count_ += IsWriteMethod(header.method_id) ? 1 : 0;
+          return OkStatus();
+        };
+        if (is_from_client) WAYBILL_CHECK(decoder.DecodeFrames(bytes, count_call).ok());
+      };
+    });
+    ApplyRealisticDelays(cluster_, mean_pause_interval);
     for (Server& server : cluster_.GetServers()) cluster_.StartServer(server);
     world_.RunTask(cluster_.InitializeCluster());
     WAYBILL_CHECK(world_.RunUntil([&] { return cluster_.ListUnreadyNodes().empty(); }));
     world_.RunFor(1s);
-    RunLoad(1s);
+    RunLoad(std::min<Duration>(1s, duration));
     latencies_.clear();
+    call_count_ = 0;
     RunLoad(duration);
     std::ranges::sort(latencies_);
     return latencies_;
   }
+
+  size_t GetCallCount() const { return call_count_; }
 
  private:
   void RunLoad(Duration duration) {
@@ -47,7 +67,8 @@ class LatencyRun {
     Random& random = world_.GetRandom();
     const Duration start_time = world_.GetElapsedTime();
     std::string rows;
-    for (size_t count = 0; count < kRowsPerShard * scenario_.shard_count; ++count) {
+    for (size_t count = 0;
+         count < std::min(kBatchEventCount, kRowsPerShard * scenario_.shard_count); ++count) {
       AppendRow({.shipment_id = std::to_string(random.DrawBits()),
                  .time_us = kSimulatedEpochUs + start_time / 1us},
                 rows);
@@ -65,13 +86,18 @@ class LatencyRun {
   Verdict verdict_;
   SimulatedCluster cluster_{world_, scenario_, verdict_};
   std::vector<Duration> latencies_;
+  size_t call_count_ = 0;
   TaskScope writes_;
 };
 
 int RunCommand(int argument_count, char** arguments) {
   size_t shard_count = 8;
   uint64_t seed = 1;
-  int second_count = 10;
+  double second_count = 10;
+  int64_t tick_ms = 0;
+  int64_t pause_interval_ms = 1000;
+  double straggler_probability = 0;
+  bool has_no_relays = false;
   WriteOptions write;
   CoordinatorOptions coordinator;
   int64_t append_interval_ms = coordinator.min_append_interval / 1ms;
@@ -82,18 +108,32 @@ int RunCommand(int argument_count, char** arguments) {
   app.add_option("--parts-in-flight", write.max_parts_in_flight);
   app.add_option("--appends-in-flight", coordinator.max_appends_in_flight);
   app.add_option("--append-interval-ms", append_interval_ms);
+  app.add_option("--commit-tick-ms", tick_ms);
+  app.add_option("--pause-interval-ms", pause_interval_ms, "Mean, for each process")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--straggler-probability", straggler_probability,
+                 "That a message takes up to 10 ms");
+  app.add_flag("--no-relays", has_no_relays);
   CLI11_PARSE(app, argument_count, arguments);
 
   Scenario scenario = MakeRealisticScenario(shard_count);
+  write.commit_tick = tick_ms * 1ms;
   scenario.node.replica.write = write;
+  if (has_no_relays) scenario.node.relay.min_shard_count = shard_count + 1;
+  scenario.network.long_latency_probability = straggler_probability;
+  scenario.network.long_latency = {1500us, 10ms};
   scenario.coordinator = coordinator;
   scenario.coordinator.min_append_interval = append_interval_ms * 1ms;
-  const auto latencies = LatencyRun(seed, scenario).MeasureLatencies(second_count * 1s);
+  LatencyRun run(seed, scenario);
+  const auto latencies =
+      run.MeasureLatencies(int64_t(second_count * 1000) * 1ms, pause_interval_ms * 1ms);
   const auto get_ms = [&](size_t percent) {
     return latencies[(latencies.size() - 1) * percent / 100] / 1.0ms;
   };
-  fmt::print("p50 {:.1f} ms, p99 {:.1f} ms, longest wait {:.1f} ms\n", get_ms(50), get_ms(99),
-             get_ms(100));
+  fmt::print(
+      "p50 {:.1f} ms, p99 {:.1f} ms, longest wait {:.1f} ms, {:.1f} write messages for a batch\n",
+      get_ms(50), get_ms(99), get_ms(100),
+      2.0 * double(run.GetCallCount()) / double(latencies.size()));
   return 0;
 }
 

@@ -10,10 +10,10 @@ Scenario MakeRealisticScenario(size_t shard_count) {
   return scenario;
 }
 
-void ApplyRealisticDelays(SimulatedCluster& cluster) {
+void ApplyRealisticDelays(SimulatedCluster& cluster, Duration mean_pause_interval) {
   for (Server& server : cluster.GetServers()) {
     server.process.GetWorkerOptions().sync_delay = {600us, 1200us};
-    server.process.StartRandomPauses(/*mean_interval=*/1s, {10ms, 50ms});
+    server.process.StartRandomPauses(mean_pause_interval, {10ms, 50ms});
   }
 }
 

@@ -10,6 +10,6 @@ namespace waybill {
 Scenario MakeRealisticScenario(size_t shard_count);
 
 // Gives each server syncs of about 1 ms, and heavy-tailed pauses that put a write's p99 near 40 ms.
-void ApplyRealisticDelays(SimulatedCluster& cluster);
+void ApplyRealisticDelays(SimulatedCluster& cluster, Duration mean_pause_interval = 1s);
 
 }  // namespace waybill
