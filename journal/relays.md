@@ -1,0 +1,83 @@
+# Relays
+
+## Problem
+
+A batch of 1,000 events cost two messages for each shard, so at 48 shards a message carried 21 rows, and at 480 two. Every
+writer called the appender, whose message rate set the commit interval: 9.6 ms at 48 shards, and 96 ms at 480. An event
+therefore became more expensive, and slower, with each shard.
+
+## Roofline
+
+A tick costs a shard six messages that no design avoids: its rows, the part to two followers, their votes, and the reply. A
+batch costs two for each group. At 48 shards, six groups and a tick of 20 ms, that is 29 + 12 for a batch. The relay needs
+eight for a shard, and 56 in all. On separate machines a batch needs six hops and an append; release 3 has eight, and the relay twelve.
+
+## Design
+
+The relay is two independent combiners, one for writes and one for commits. Neither decides anything. The writer still
+acknowledges, so counts, receipts, tie order and the agreement of replicas are those of a direct write, and any failure of a
+relay is a lost message.
+
+| question | options | choice |
+|---|---|---|
+| What is combined | The frames of ordinary requests in one system call; or one request with segments | Segments. With frames, each share would still be parsed, checked and scheduled by itself, at an estimated 20 us over three hops: 10 us for an event at 480 shards. The price is that one slow duplicate check delays the shard's whole tick, so late batches have their own request. |
+| Who retries at a shard | The gateways; or the relay, with the same `ShardSender` | The relay. One node then follows a takeover, instead of 144. A gateway adds one direct round after any error, which also isolates a batch whose expired row has failed the combined request. |
+| Who leaves a failed relay | Each gateway for itself; or all | All. A gateway reports its failure, and the relay yields for a minute. Two relays would double the group's parts. |
+| A slow relay refuses or serves | | It serves, and says that it yields. If all candidates yield, the cause is shared, and direct writes would multiply the load. |
+| The resend after a relay's failure | To the next relay; or directly | Directly, and to a replica in another rack first. The next relay would need a second detection if the rack has failed. |
+| When to bypass | By the gateway's rate; by the relay's; by the writer's | The writer's, below 1.5 writes in a tick. A gateway sees too few batches, and a bypassed relay would stay idle for good. |
+
+## What failed
+
+- **A relay at 20 Mbit/s** cost 430 to 620 ms in the simulator. Its queue grows before the verdict on its slowness, and the
+  RPC layer sends no probe while bytes arrive. A gateway whose call is late now sends an empty one behind it, which a
+  slow shard does not delay: 220 to 370 ms. Resending every late call would have done so at each election of etcd.
+- **A relay that delays its messages by 100 ms** cost 636 ms, since it is on the path four times. Hedging the commit at three
+  times the mean latency gave 559, because the hedged commits raised that mean. A writer now also commits directly for 500 ms
+  after a late one: about 290 ms.
+- **A commit that overtook its predecessor** on the direct route started a cascade. Each later commit was sent behind one that
+  was about to fail, and so failed once itself. A failure now holds back all later commits, and none takes a shorter route
+  than its predecessor.
+- **A relay without coordinators** kept the topology from before a split, and retried for 800 ms. It now returns misrouted rows at once.
+
+## Figures
+
+`waybill_commit_latency --pause-interval-ms 1000000`, one run each of 0.2 to 1 s at the standard load. A hop takes 1 to 1.5 ms.
+**Processors never saturate there**, so it shows what the relay's hops cost, but not the appender's queue that it removes.
+Messages are those of writes, replication and commits, for a batch.
+
+| shards | tick, ms | direct: messages | p50, ms | relayed: messages | p50, ms |
+|---|---|---|---|---|---|
+| 48 | 3 | | | 285 | 25.0 |
+| 48 | default: 9.6 direct, 5 relayed | 154 | 25.0 | 171 | 26.7 |
+| 48 | 10 | | | 93 | 31.7 |
+| 48 | 20 | 124 | 36.4 | 56 | 40.4 |
+| 160 | default: 32 direct, 5.3 relayed | 347 | 40.5 | 159 | 27.3 |
+| 160 | 20 | | | 50 | 41.2 |
+| 480 | 20 | | | 63 | 42.2 |
+
+If 2% of the messages take up to 10 ms, the defaults at 48 shards give 29.1 direct and 33.1 relayed.
+
+A commit costs the nodes about 1 ms of CPU time, in eleven wake-ups. Its profile is flat: the kernel has 46%, mostly for
+switches and `send`, allocation 5%, and encoding 3%. So the tick is the only large lever.
+
+## Cohorts
+
+At 4 x 3, a batch's first commit started an append, and the other three waited 4 ms for the next. A commit now names its batch, or
+its tick, and the number of calls to expect. The appender waits for them for up to one append interval. That interval became a
+mean, with a burst of two, so that a straggler does not wait again. Guessing the number from the last appends would have
+delayed the batches that have one shard.
+
+| 4 x 3, standard load, a busy machine, two alternating runs of 6 s | ack p50, ms | at the coordinator | etcd, cores |
+|---|---|---|---|
+| before | 13.8, 13.1 | 7.8, 7.0 | 0.59, 0.47 |
+| cohorts | 10.0, 10.3 | 5.5, 5.5 | 0.47, 0.37 |
+
+## Not built
+
+- **The relay acknowledges** when the coordinator answers, which saves two hops of twelve. No replica might then know of an acknowledged
+  write. Replicas could no longer [agree](../docs/architecture.md#reads) on a version while a commit is with a relay, and so would refuse
+  bounded reads after losing it and the coordinators together.
+- **The outcome rides on the next tick**, which saves two messages more. It needs the same change, and more lookups with a token would call a coordinator.
+- **Votes go straight to the relay**, which saves one hop, but moves the rules for holders and racks there.
+- **The relay builds the parts**, and any two replicas suffice. Only runs on separate machines can show whether single writers set the p99.
