@@ -6,6 +6,7 @@
 #include "gateway/cursor.h"
 #include "gateway/gateway.h"
 #include "http/http_request_parser.h"
+#include "replica/write/row_batch.h"
 #include "rpc/rpc_server.h"
 #include "unit/gateway/raw_http_client.h"
 #include "unit/manifest/test_cluster.h"
@@ -205,11 +206,47 @@ bool FuzzCursor(std::string_view input) {
   return token.ok() || ascending_key.ok() || position.ok();
 }
 
+// The counts of a request's segments add up to those of its rows.
+bool FuzzWriteSegments(std::string_view input) {
+  proto::WriteRequest request;
+  if (!ParseMessage(input, request).ok()) return false;
+  std::vector<RowBatch::Segment> segments;
+  for (const proto::WriteSegment& segment : request.segments()) {
+    segments.push_back({segment.write_id(), segment.byte_count()});
+  }
+  const auto batch = RowBatch::Parse(request.rows(), {}, {}, std::move(segments));
+  if (!batch.ok()) return false;
+  std::vector<size_t> first_row_counts((*batch)->GetSegments().size());
+  for (const RowView row : (*batch)->GetRows()) {
+    ++first_row_counts.at((*batch)->FindSegmentIndex(row));
+  }
+  size_t row_count = 0;
+  for (size_t index = 0; index < first_row_counts.size(); ++index) {
+    const RowBatch::Segment& segment = (*batch)->GetSegments()[index];
+    WAYBILL_CHECK(first_row_counts[index] <= segment.distinct_row_count);
+    WAYBILL_CHECK(segment.distinct_row_count <= segment.input_row_count);
+    row_count += segment.input_row_count;
+  }
+  WAYBILL_CHECK(row_count == SplitRows(request.rows()).size());
+  return true;
+}
+
+std::vector<std::string> MakeWriteSegmentSeeds() {
+  proto::WriteRequest request;
+  for (const size_t event_count : {2, 3, 1}) {
+    const std::string rows = MakeSampleRows(event_count);
+    request.mutable_rows()->append(rows);
+    request.add_segments()->set_byte_count(rows.size());
+  }
+  return {request.SerializeAsString()};
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> ListNetworkTargets() {
   return {{"rpc_frames", FuzzRpcFrames, MakeRpcFrameSeeds},
           {"rpc_server", FuzzRpcServer, MakeRpcFrameSeeds},
+          {"write_segments", FuzzWriteSegments, MakeWriteSegmentSeeds},
           {"http_parser", FuzzHttpParser, MakeHttpSeeds},
           {"gateway", FuzzGateway, MakeHttpSeeds},
           {"cursor", FuzzCursor, MakeCursorSeeds}};
