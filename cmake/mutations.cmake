@@ -112,3 +112,9 @@ waybill_add_mutation(last_segment_wins replica write/row_batch.cpp
 waybill_add_mutation(assumed_group_outcome coordinator request_handler.cpp
   "result.set_outcome(outcomes[index]);" "result.set_outcome(proto::COMMIT_OUTCOME_COMMITTED);")
 waybill_add_mutation(kept_recent_rows replica state/recent_rows.cpp "if (!chunk.is_removed) {" "{")
+waybill_add_mutation(no_attach_overlap_check manifest record_builder_commits.cpp
+  "entry.insert_versions.last > request.attach().checked_version()" "false")
+waybill_add_mutation(no_attach_head manifest record_builder_commits.cpp
+  "if (commit.is_attach) SetAttachHead(request, manifest);" "")
+waybill_add_mutation(no_occupied_ranges replica merge/occupied_ranges.cpp
+  "AddBox({entry.visible_range, entry.part.time_range});" "")

@@ -436,6 +436,7 @@ paths:
                 request_id: {type: string, description: A request that repeats it returns the same operation.}
                 allow_data_loss: {type: boolean, default: false, description: "For forget_node: also if the node may hold the only copies of events."}
                 allow_other_tzdata: {type: boolean, default: false, description: "For restore: also if the cluster has converted the backup's local times with other rules."}
+                verify_all: {type: boolean, default: false, description: "For backup: reads every reused part, and copies the damaged ones again."}
                 tie_order: {type: string, enum: [restored-first, stored-first], description: "For restore: which events with equal times were written first, if nothing records it."}
       responses:
         "200": {$ref: "#/components/responses/Operation"}
@@ -1345,6 +1346,8 @@ components:
         copied_parts: {type: integer, format: int64, description: For a backup.}
         reused_parts: {type: integer, format: int64, description: For a backup.}
         reused_bytes: {type: integer, format: int64, description: For a backup.}
+        verified_bytes: {type: integer, format: int64, description: "For a backup, from cluster version 4: the reused bytes that it has read."}
+        repaired_parts: {type: integer, format: int64, description: "For a backup, from cluster version 4: the damaged parts that it has copied again."}
         lookup_error: {$ref: "#/components/schemas/OptionalString"}
         inserted: {type: integer, format: int64, description: For a restore.}
         duplicates: {type: integer, format: int64, description: For a restore.}

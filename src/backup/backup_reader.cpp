@@ -5,6 +5,8 @@ namespace {
 
 // Bounds the duration of a call if the parts are very small.
 constexpr size_t kMaxPartsPerBatch = 256;
+// Enough to keep several attaches in flight, and few enough to repeat after a crash.
+constexpr size_t kMaxAttachedEntryCount = 32;
 
 }  // namespace
 
@@ -21,20 +23,20 @@ StatusOr<RestoreBatch> BackupReader::ReadBatch(const RestoreBatchLimits& limits)
   RestoreBatch batch;
   batch.rows.bytes.reserve(limits.byte_count + limits.byte_count / 8);
   for (size_t read_byte_count = 0, part_count = 0; read_byte_count < limits.byte_count;) {
-    if (!part_) RETURN_IF_ERROR(OpenNextPart(batch.file_errors));
+    if (!part_) RETURN_IF_ERROR(OpenNextPart(limits, batch));
     if (!part_) {
       batch.position = position_;
-      batch.is_last = true;
       break;
     }
     ASSIGN_OR_RETURN(const auto rows, part_->ReadNextRows());
     for (const StampedRow& row : rows) {
       read_byte_count += row.GetBytes().size();
-      if (row.GetTime() >= manifest_->cutoff_us()) batch.rows.AddRow(row, row.stamp.order_version);
+      if (row.GetTime() >= cutoff_us_) batch.rows.AddRow(row, row.stamp.order_version);
     }
     if (!rows.empty()) continue;
     if (!part_->GetFileError().ok()) batch.file_errors.push_back(part_->GetFileError());
     part_.reset();
+    if (!returned_entries_.empty()) continue;
     if (limits.should_end_with_part || ++part_count == kMaxPartsPerBatch) {
       batch.position = position_;
       break;
@@ -43,7 +45,33 @@ StatusOr<RestoreBatch> BackupReader::ReadBatch(const RestoreBatchLimits& limits)
   return batch;
 }
 
-Status BackupReader::OpenNextPart(std::vector<Status>& file_errors) {
+Status BackupReader::OpenNextPart(const RestoreBatchLimits& limits, RestoreBatch& batch) {
+  const auto open_part = [this](const BackupEntry& next) {
+    part_.emplace(directory_, next.entry);
+    cutoff_us_ = next.cutoff_us;
+  };
+  if (!returned_entries_.empty()) {
+    open_part(returned_entries_.front());
+    returned_entries_.pop_front();
+    return OkStatus();
+  }
+  while (!part_ && batch.entries.size() < kMaxAttachedEntryCount) {
+    ASSIGN_OR_RETURN(const std::optional<BackupEntry> next, FindNextEntry(batch.file_errors));
+    batch.is_last = !next;
+    if (!next) break;
+    if (limits.should_attach && limits.should_attach(next->entry)) {
+      batch.entries.push_back(*next);
+    } else if (batch.entries.empty()) {
+      open_part(*next);
+    } else {
+      break;
+    }
+    position_.set_entry_index(position_.entry_index() + 1);
+  }
+  return OkStatus();
+}
+
+StatusOr<std::optional<BackupEntry>> BackupReader::FindNextEntry(std::vector<Status>& file_errors) {
   while (position_.manifest_index() < uint32_t(descriptor_.manifests_size())) {
     const auto& reference = descriptor_.manifests(int(position_.manifest_index()));
     if (!manifest_ && hash_range_.Overlaps(FromProto(reference.hash_range()))) {
@@ -57,17 +85,15 @@ Status BackupReader::OpenNextPart(std::vector<Status>& file_errors) {
     }
     while (manifest_ && position_.entry_index() < uint32_t(manifest_->entries_size())) {
       ManifestEntry entry = FromProto(manifest_->entries(int(position_.entry_index())));
-      position_.set_entry_index(position_.entry_index() + 1);
       entry.visible_range = entry.visible_range.Intersect(hash_range_);
-      if (entry.visible_range.IsEmpty()) continue;
-      part_.emplace(directory_, entry);
-      return OkStatus();
+      if (!entry.visible_range.IsEmpty()) return BackupEntry{entry, manifest_->cutoff_us()};
+      position_.set_entry_index(position_.entry_index() + 1);
     }
     manifest_.reset();
     position_.set_manifest_index(position_.manifest_index() + 1);
     position_.set_entry_index(0);
   }
-  return OkStatus();
+  return std::nullopt;
 }
 
 }  // namespace waybill

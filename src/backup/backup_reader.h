@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+#include <functional>
 #include <optional>
 
 #include "backup/backup_directory.h"
@@ -8,8 +10,17 @@
 
 namespace waybill {
 
+struct BackupEntry {
+  ManifestEntry entry;            // Its visible range is within the reader's.
+  int64_t cutoff_us = kNoCutoff;  // Of its manifest.
+};
+
+using EntryPredicate = std::function<bool(const ManifestEntry&)>;
+
 struct RestoreBatch {
   ReinsertedRows rows;
+  // Those that should_attach has selected. They are not read, and position follows them.
+  std::vector<BackupEntry> entries;
   // Set if the batch ends with a part: a reader that starts here continues after it.
   std::optional<proto::RestorePosition> position;
   bool is_last = false;
@@ -21,6 +32,7 @@ struct RestoreBatchLimits {
   size_t byte_count = 0;  // A batch exceeds it by one block at most.
   // Ends the batch at the end of a part, so that it has a position.
   bool should_end_with_part = false;
+  EntryPredicate should_attach;  // May be null.
 };
 
 // Reads the rows that a backup has within a hash range, past the page cache, and verifies each
@@ -31,10 +43,17 @@ class BackupReader {
                HashRange hash_range, proto::RestorePosition position);
 
   StatusOr<RestoreBatch> ReadBatch(const RestoreBatchLimits& limits);
+  // The next batches have the rows of entries, and no position before their end.
+  void ReturnEntries(const std::vector<BackupEntry>& entries) {
+    returned_entries_.insert(returned_entries_.end(), entries.begin(), entries.end());
+  }
 
  private:
-  // Leaves part_ empty at the end of the backup.
-  Status OpenNextPart(std::vector<Status>& file_errors);
+  // Returns the entry at position_, after skipping those outside hash_range_, or nothing at the
+  // end.
+  StatusOr<std::optional<BackupEntry>> FindNextEntry(std::vector<Status>& file_errors);
+  // Leaves part_ empty if the batch should end.
+  Status OpenNextPart(const RestoreBatchLimits& limits, RestoreBatch& batch);
 
   const BackupDirectory directory_;
   const std::string name_;
@@ -42,7 +61,9 @@ class BackupReader {
   const HashRange hash_range_;
   proto::RestorePosition position_;  // Of the next part to open.
   std::optional<proto::BackupManifest> manifest_;
+  std::deque<BackupEntry> returned_entries_;
   std::optional<BackupPartReader> part_;
+  int64_t cutoff_us_ = kNoCutoff;  // Of part_.
 };
 
 }  // namespace waybill

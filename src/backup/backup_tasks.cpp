@@ -66,9 +66,9 @@ Task<StatusOr<proto::BackupTotals>> CheckFiles(const BackupTaskContext& context,
   co_return totals;
 }
 
-Task<Status> CopyRange(const BackupTaskContext& context) {
+Task<Status> CopyRange(const BackupTaskContext& context, bool should_verify_all) {
   CO_RETURN_IF_ERROR(co_await CheckLock(context));
-  CO_RETURN_IF_ERROR(co_await BackUpRange(context));
+  CO_RETURN_IF_ERROR(co_await BackUpRange(context, should_verify_all));
   co_return co_await CheckLock(context);
 }
 
@@ -192,7 +192,7 @@ Task<Status> BackupTaskRunner::RunTask(const proto::BackupTaskRequest& request,
     case proto::BACKUP_TASK_KIND_CHECK_LOCK:
       co_return co_await CheckLock(context);
     case proto::BACKUP_TASK_KIND_COPY_RANGE:
-      co_return co_await CopyRange(context);
+      co_return co_await CopyRange(context, request.should_verify_all());
     case proto::BACKUP_TASK_KIND_COMMIT_BACKUP:
       co_return co_await CommitBackup(context, request);
     case proto::BACKUP_TASK_KIND_ABORT_BACKUP:

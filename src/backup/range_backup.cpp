@@ -1,11 +1,14 @@
 #include "backup/range_backup.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <deque>
 
 #include "backup/backup_locks.h"
 #include "backup/part_upload.h"
 #include "manifest/pending_parts.h"
+#include "manifest/verification_schedule.h"
 #include "replica/merge/merge_planner.h"
 
 namespace waybill {
@@ -30,7 +33,8 @@ class RangeBackup {
         response_(context.response),
         hash_range_(FromProto(context.response.range().hash_range())) {}
 
-  Task<Status> Run() {
+  Task<Status> Run(bool should_verify_all) {
+    if (has_schedule_ && !should_verify_all) CO_RETURN_IF_ERROR(co_await LoadSchedule());
     proto::ReadOptions options;
     options.set_consistency(proto::CONSISTENCY_STRONG);
     CO_RETURN_IF_ERROR(co_await context_.replicas.WaitUntilFresh(hash_range_, options));
@@ -56,6 +60,19 @@ class RangeBackup {
 
   StatusOr<const ShardState*> FindState() const {
     return context_.FindState(hash_range_, start_version_);
+  }
+
+  // Without a readable earlier backup, every part stays selected.
+  Task<Status> LoadSchedule() {
+    const auto read_start_time = [directory = context_.directory]() -> StatusOr<int64_t> {
+      ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.ListBackups());
+      if (names.empty()) return absl::NotFoundError("the directory has no backup");
+      ASSIGN_OR_RETURN(const auto descriptor, directory.ReadDescriptor(names.back()));
+      return descriptor.start_time_us();
+    };
+    const StatusOr<int64_t> start_us = co_await context_.worker.RunJob(read_start_time);
+    if (start_us.ok()) schedule_ = {*start_us, clock_.GetWallTimeUs()};
+    co_return IsRetryable(start_us.status()) ? start_us.status() : OkStatus();
   }
 
   // Copies merged parts in rounds, and pins only those in transit, until few bytes are missing.
@@ -143,7 +160,8 @@ class RangeBackup {
     return OkStatus();
   }
 
-  // Removes from the queue the parts that are intact in the directory.
+  // Removes from the queue the parts that are in the directory, unless schedule_ finds them
+  // damaged.
   Task<Status> SkipIntactParts() {
     uint64_t byte_count = 0;
     for (const QueuedPart& part : queue_) byte_count += part.info.byte_count;
@@ -180,11 +198,25 @@ class RangeBackup {
   }
 
   Task<Status> ReusePartIfIntact(QueuedPart part) {
-    CO_ASSIGN_OR_RETURN(const bool is_intact, co_await HasIntactPart(context_, part.info));
-    if (is_intact) {
-      origins_.emplace(part.info.id, Origin::kReused);
-      ReduceRemainingBytes(part.info.byte_count);
+    if (damaged_parts_.contains(part.info.id)) co_return OkStatus();
+    const Status presence =
+        co_await context_.worker.RunJob([directory = context_.directory, info = part.info] {
+          return directory.CheckPartIsPresent(info);
+        });
+    if (!presence.ok()) co_return IsRetryable(presence) ? presence : OkStatus();
+    if (schedule_.SelectPart(part.info)) {
+      CO_ASSIGN_OR_RETURN(const bool is_intact, co_await HasIntactPart(context_, part.info));
+      if (!is_intact) {
+        damaged_parts_.insert(part.info.id);
+        co_return OkStatus();
+      }
+      proto::BackupCounts& counts = *response_.mutable_counts();
+      if (has_schedule_) {
+        counts.set_verified_byte_count(counts.verified_byte_count() + part.info.byte_count);
+      }
     }
+    origins_.emplace(part.info.id, Origin::kReused);
+    ReduceRemainingBytes(part.info.byte_count);
     co_return OkStatus();
   }
 
@@ -205,6 +237,9 @@ class RangeBackup {
           ReduceRemainingBytes(byte_count);
         }));
     counts.set_copied_part_count(counts.copied_part_count() + 1);
+    if (has_schedule_ && damaged_parts_.contains(part.info.id)) {
+      counts.set_repaired_part_count(counts.repaired_part_count() + 1);
+    }
     origins_.emplace(part.info.id, Origin::kCopied);
     co_return OkStatus();
   }
@@ -247,9 +282,12 @@ class RangeBackup {
     auto write = [directory = context_.directory, name = context_.name, manifest,
                   entries = std::move(entries_), nonce = context_.node.runtime.random(),
                   format_version = context_.node.topology->GetFormats().metadata]() mutable {
-      // A restore then fills one day after the other, as the merge planner expects.
-      std::ranges::stable_sort(entries, {},
-                               [](const auto& entry) { return entry.part.time_range; });
+      // A restore then fills one day after the other, as the merge planner expects. A resumed one
+      // inserts where it has attached a part before, so the parts that span days are last.
+      std::ranges::stable_sort(entries, {}, [](const ManifestEntry& entry) {
+        const TimeRange times = entry.part.time_range;
+        return std::pair(GetDay(times.first) != GetDay(times.last), times);
+      });
       for (const ManifestEntry& entry : entries) ToProto(entry, manifest.add_entries());
       return PublishManifest(directory, name, manifest, format_version, nonce);
     };
@@ -262,6 +300,9 @@ class RangeBackup {
   Clock& clock_;
   proto::BackupTaskResponse& response_;
   const HashRange hash_range_;
+  const bool has_schedule_ = context_.node.topology->HasFeature(kVerificationScheduleFeature);
+  VerificationSchedule schedule_;
+  absl::flat_hash_set<PartId> damaged_parts_;  // In the directory.
   LogIndex start_version_ = 0;
   bool had_pending_parts_ = false;  // At start_version_.
   // Of the parts that are known to be in the directory.
@@ -291,8 +332,8 @@ RangeSnapshot SelectSnapshot(const PartIndex& index, HashRange hash_range, LogIn
   return snapshot;
 }
 
-Task<Status> BackUpRange(const BackupTaskContext& context) {
-  co_return co_await RangeBackup(context).Run();
+Task<Status> BackUpRange(const BackupTaskContext& context, bool should_verify_all) {
+  co_return co_await RangeBackup(context).Run(should_verify_all);
 }
 
 }  // namespace waybill

@@ -17,6 +17,6 @@ RangeSnapshot SelectSnapshot(const PartIndex& index, HashRange hash_range, LogIn
 // Copies the parts that the directory lacks from this node's replica, and writes the manifest of
 // the task's hash range. It has every event that was acknowledged before this call. See
 // journal/backup.md.
-Task<Status> BackUpRange(const BackupTaskContext& context);
+Task<Status> BackUpRange(const BackupTaskContext& context, bool should_verify_all);
 
 }  // namespace waybill

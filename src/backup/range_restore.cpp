@@ -5,6 +5,7 @@
 
 #include "backup/backup_reader.h"
 #include "backup/backup_tie_reader.h"
+#include "backup/entry_attacher.h"
 #include "common/log.h"
 #include "manifest/restore_counts.h"
 #include "part/row_order.h"
@@ -58,9 +59,11 @@ class RangeRestore {
         context_.directory, context_.name, backup.descriptor, hash_range_, checkpoint.position());
     tie_reader_ = context_.worker.MakeShared<BackupTieReader>(context_.directory, context_.name,
                                                               backup.descriptor);
+    attacher_.emplace(context_, request_, RestoreRules{origin_});
     for (TimePoint checkpoint_time = clock_.GetTime() + kCheckpointInterval;;) {
       const RestoreBatchLimits limits{.byte_count = GetLimits().batch_byte_count,
-                                      .should_end_with_part = clock_.GetTime() >= checkpoint_time};
+                                      .should_end_with_part = clock_.GetTime() >= checkpoint_time,
+                                      .should_attach = attacher_->MakePredicate()};
       CO_ASSIGN_OR_RETURN(RestoreBatch batch, co_await context_.worker.RunJob([reader, limits] {
         return reader->ReadBatch(limits);
       }));
@@ -76,6 +79,11 @@ class RangeRestore {
       if (!batch.rows.bytes.empty()) CO_RETURN_IF_ERROR(co_await StartWrite(std::move(batch.rows)));
       if (!batch.position) continue;
       CO_RETURN_IF_ERROR(co_await WaitForWrites(0));
+      if (!batch.entries.empty()) {
+        const auto failed_entries = co_await attacher_->AttachEntries(std::move(batch.entries));
+        reader->ReturnEntries(failed_entries);
+        if (!failed_entries.empty()) continue;
+      }
       if (order_.HasChanges() && !batch.is_last &&
           clock_.GetTime() < checkpoint_time + kOrderCheckpointInterval) {
         continue;
@@ -198,7 +206,8 @@ class RangeRestore {
       error_.Update(co_await order_.CompareRows(origin_, rows));
     }
     // An earlier task may have got this far.
-    if (!request_.is_first_attempt()) counts.uncertain_count = counts.duplicate_count;
+    if (!request_.is_first_attempt() || attacher_->HasUnknownOutcome())
+      counts.uncertain_count = counts.duplicate_count;
     if (start_version_ != 0 && counts.uncertain_count > 0) {
       // The cluster lacked these before the restore.
       const uint64_t new_count = std::min(
@@ -215,8 +224,9 @@ class RangeRestore {
     counts_.set_duplicate_count(counts_.duplicate_count() + counts.duplicate_count);
     counts_.set_expired_count(counts_.expired_count() + counts.expired_count);
     --write_count_;
-    context_.response.set_has_complete_counts(request_.is_first_attempt() && write_count_ == 0 &&
-                                              error_.ok());
+    context_.response.set_has_complete_counts(request_.is_first_attempt() &&
+                                              !attacher_->HasUnknownOutcome() &&
+                                              write_count_ == 0 && error_.ok());
     write_ended_.NotifyAll();
   }
 
@@ -232,6 +242,7 @@ class RangeRestore {
   OrderRestorer order_{context_.node};
   RowOrigin origin_ = RowOrigin::kThisCluster;
   std::shared_ptr<BackupTieReader> tie_reader_;
+  std::optional<EntryAttacher> attacher_;
   bool should_yield_ = true;
   int write_count_ = 0;
   Status error_;

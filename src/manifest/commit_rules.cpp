@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "manifest/attach.h"
+
 namespace waybill {
 namespace {
 
@@ -33,12 +35,13 @@ EntrySummary SummarizeEntries(const std::vector<ManifestEntry>& entries, int64_t
 }
 
 Status CheckShape(const proto::CommitRequest& request) {
-  if (request.has_expected_head() != request.inputs().empty()) {
-    return absl::InvalidArgumentError("a commit must have either expected_head or inputs");
+  if (request.has_expected_head() + request.has_attach() + !request.inputs().empty() != 1) {
+    return absl::InvalidArgumentError(
+        "a commit must have either expected_head or inputs, or be an attach");
   }
   const int max_added_count = request.has_expected_head() ? 1 : kMaxMergeOutputCount;
   // A partly visible input may have no visible row, so a merge may have no output.
-  const int min_added_count = request.has_expected_head() ? 1 : 0;
+  const int min_added_count = request.inputs().empty() ? 1 : 0;
   if (request.added_size() < min_added_count || request.added_size() > max_added_count ||
       request.inputs_size() > kMaxMergeInputCount || request.holders_size() > kMaxHolderCount) {
     return MakeError(
@@ -116,7 +119,7 @@ Status CheckMergeOutputs(const EntrySummary& inputs, const EntrySummary& outputs
 StatusOr<Commit> ParseCommit(const proto::CommitRequest& request, const proto::Shard& shard,
                              FormatVersions formats, LogIndex version) {
   RETURN_IF_ERROR(CheckShape(request));
-  Commit commit;
+  Commit commit{.is_attach = request.has_attach()};
   for (const proto::ManifestEntry& input : request.inputs()) {
     commit.inputs.push_back(FromProto(input));
   }
@@ -131,6 +134,14 @@ StatusOr<Commit> ParseCommit(const proto::CommitRequest& request, const proto::S
   }
 
   RETURN_IF_ERROR(CheckDistinctIds(commit));
+  if (commit.is_attach) {
+    for (ManifestEntry& added : commit.added) {
+      added.level = kAttachedPartLevel;
+      added.insert_versions = {version, version};
+      added.erasure_version = 0;
+    }
+    return commit;
+  }
   EntrySummary inputs = SummarizeEntries(commit.inputs, ReadCutoff(request));
   inputs.rows += {-request.erased_row_count(), -request.erased_row_digest()};
   inputs.min_visible_row_count -=

@@ -96,6 +96,11 @@ class RecordBuilder {
                                               const proto::Shard& shard, const Commit& commit);
   bool OverlapsPendingEdit(ShardId shard_id, const Commit& commit) const;
   // The head after the predecessors and this record's commits so far.
+  // Whether the commit's AttachCondition fails.
+  bool HasAttachConflict(const proto::CommitRequest& request, const Manifest& manifest,
+                         const Commit& commit) const;
+  // Replaces the head, so that the parts in flight lose and are checked against the attached ones.
+  void SetAttachHead(const proto::CommitRequest& request, const Manifest& manifest);
   PartId FindHead(ShardId shard_id, const Manifest& manifest) const;
   proto::ShardEdit& GetEdit(ShardId shard_id, LogIndex previous_version);
   void AddEffects(ShardId shard_id, const Manifest& manifest, const Commit& commit);

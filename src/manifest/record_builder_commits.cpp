@@ -1,7 +1,8 @@
-// The members of RecordBuilder that decide inserts and merges.
+// The members of RecordBuilder that decide inserts, merges and attaches.
 #include <algorithm>
 #include <ranges>
 
+#include "manifest/attach.h"
 #include "manifest/quorum.h"
 #include "manifest/record_builder.h"
 
@@ -70,6 +71,7 @@ Decision<proto::CommitOutcome> RecordBuilder::AddCommit(const proto::CommitReque
   if (replica == nullptr || replica->state() == proto::REPLICA_STATE_SEEDING) {
     return proto::COMMIT_OUTCOME_UNASSIGNED;
   }
+  if (request.has_attach()) RETURN_IF_ERROR(topology.CheckFeature(kAttachFeature));
   ASSIGN_OR_RETURN(const Commit commit,
                    ParseCommit(request, *shard, topology.GetFormats(), index_));
   return DecideCommit(request, *shard, commit);
@@ -84,6 +86,9 @@ Decision<proto::CommitOutcome> RecordBuilder::DecideCommit(const proto::CommitRe
   if (IsAlreadyCommitted(manifest, commit)) return proto::COMMIT_OUTCOME_COMMITTED;
   const bool has_head_moved = FromProto(request.expected_head()) != FindHead(shard.id(), manifest);
   if (commit.IsInsert() ? has_head_moved : HasRetiredInput(manifest, commit)) {
+    return proto::COMMIT_OUTCOME_CONFLICT;
+  }
+  if (commit.is_attach && HasAttachConflict(request, manifest, commit)) {
     return proto::COMMIT_OUTCOME_CONFLICT;
   }
   if (ReadCutoff(request) > manifest.GetCutoff()) {
@@ -101,7 +106,45 @@ Decision<proto::CommitOutcome> RecordBuilder::DecideCommit(const proto::CommitRe
     edits_.at(shard.id())->set_head_commit_version(request.commit_version());
     edits_.at(shard.id())->set_head_order_version(request.head_order_version());
   }
+  if (commit.is_attach) SetAttachHead(request, manifest);
   return proto::COMMIT_OUTCOME_COMMITTED;
+}
+
+bool RecordBuilder::HasAttachConflict(const proto::CommitRequest& request, const Manifest& manifest,
+                                      const Commit& commit) const {
+  if (index_ > request.attach().max_version()) return true;
+  const auto is_conflicting = [&](const ManifestEntry& entry) {
+    return entry.insert_versions.last > request.attach().checked_version() &&
+           std::ranges::any_of(commit.added, [&](const ManifestEntry& added) {
+             return added.visible_range.Overlaps(entry.visible_range) &&
+                    added.part.time_range.Overlaps(entry.part.time_range);
+           });
+  };
+  for (const RecordBuilder* builder : chain_) {
+    const auto edit = builder->edits_.find(request.cursor().shard_id());
+    if (edit == builder->edits_.end()) continue;
+    for (const proto::ManifestEntry& pending : edit->second->added()) {
+      if (is_conflicting(FromProto(pending))) return true;
+    }
+  }
+  return std::ranges::any_of(std::views::values(manifest.GetEntries()), is_conflicting);
+}
+
+void RecordBuilder::SetAttachHead(const proto::CommitRequest& request, const Manifest& manifest) {
+  const ShardId shard_id = request.cursor().shard_id();
+  uint64_t commit_version = std::max(request.commit_version(), manifest.GetHeadCommitVersion());
+  uint64_t order_version = std::max(request.head_order_version(), manifest.GetHeadOrderVersion());
+  for (const RecordBuilder* builder : chain_) {
+    const auto edit = builder->edits_.find(shard_id);
+    if (edit == builder->edits_.end()) continue;
+    commit_version = std::max(commit_version, edit->second->head_commit_version());
+    order_version = std::max(order_version, edit->second->head_order_version());
+  }
+  proto::ShardEdit& edit = *edits_.at(shard_id);
+  ToProto(MakeInitialHead(index_, shard_id), edit.mutable_head());
+  edit.set_head_commit_version(commit_version);
+  edit.set_head_order_version(order_version);
+  edit.set_resets_feed(true);
 }
 
 size_t RecordBuilder::CountHolders(const proto::CommitRequest& request,

@@ -262,6 +262,11 @@ Task<Status> Replica::FillResponse(proto::AdoptMergeRequest request,
   return FillVote(merger_.AdoptMerge(std::move(request)), response);
 }
 
+Task<Status> Replica::FillResponse(proto::AdoptPartsRequest request,
+                                   proto::HoldResponse& response) {
+  return FillVote(attacher_.AdoptParts(std::move(request)), response);
+}
+
 Task<Status> Replica::FillResponse(proto::FetchPartRequest request,
                                    proto::FetchPartResponse& response) {
   const PartId id = FromProto(request.id());

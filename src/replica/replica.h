@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replica/merge/attacher.h"
 #include "replica/merge/merger.h"
 #include "replica/write/writer.h"
 
@@ -27,6 +28,7 @@ class Replica {
   ShardState& GetState() { return state_; }
   const ShardState& GetState() const { return state_; }
   Merger& GetMerger() { return merger_; }
+  Attacher& GetAttacher() { return attacher_; }
   Scrubber& GetScrubber() { return reconciler_.GetScrubber(); }
   WriteReceipts& GetReceipts() { return writer_.GetCommitter().GetReceipts(); }
   size_t GetWriteQueueBytes() const { return writer_.GetAdmittedBytes(); }
@@ -70,6 +72,7 @@ class Replica {
   Task<Status> FillResponse(proto::ReplicateRequest request, proto::HoldResponse& response);
   Task<Status> FillResponse(proto::ConfirmRowsRequest request, proto::HoldResponse& response);
   Task<Status> FillResponse(proto::AdoptMergeRequest request, proto::HoldResponse& response);
+  Task<Status> FillResponse(proto::AdoptPartsRequest request, proto::HoldResponse& response);
   Task<Status> FillResponse(proto::FetchPartRequest request, proto::FetchPartResponse& response);
   Task<Status> FillVote(Task<Status> is_holder, proto::HoldResponse& response);
   Task<Status> StoreInsertPart(proto::ReplicateRequest request);
@@ -82,6 +85,7 @@ class Replica {
   Reconciler reconciler_;
   Writer writer_;
   Merger merger_;
+  Attacher attacher_{context_, state_, session_, peers_, fetcher_};
   bool is_started_ = false;
 };
 

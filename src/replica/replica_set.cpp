@@ -51,6 +51,7 @@ void ReplicaSet::AddMethods(RpcServer& server) {
   add_peer_method(kReplicateMethod);
   add_peer_method(kConfirmRowsMethod);
   add_peer_method(kAdoptMergeMethod);
+  add_peer_method(kAdoptPartsMethod);
   add_peer_method(kFetchPartMethod);
 }
 

@@ -85,6 +85,8 @@ def test_restore_orders_an_event_between_two_of_one_batch(cluster, directory):
 
 
 def test_restore_orders_events_after_one_that_is_resent_while_it_runs(cluster, directory):
+    # Beside an event of their times, the bulk events are inserted, which shows progress sooner.
+    cluster.get_api().save_events([make_event(make_shipment_id(), index) for index in (0, 1)])
     with limit_transfers(cluster):
         operation_id = submit_operation(cluster, "restore", directory / "large")
         wait_for_progress(cluster, operation_id)

@@ -30,12 +30,15 @@ def backup_directory(tmp_path_factory):
     return directory / "backups"
 
 
-def start_slow_restore(cluster, directory, stored_events=()):
+# A restore attaches whole parts unless the cluster has an event of their times.
+OTHER_EVENTS = [EVENTS[index] | {"status": "other"} for index in (0, -1)]
+
+
+def start_slow_restore(cluster, directory, stored_events=OTHER_EVENTS):
     """Return the operation's id once it has inserted an event."""
     cluster.bring_up("--shards", 1)
     api = cluster.get_api()
-    if stored_events:
-        api.save_events(stored_events)
+    api.save_events(stored_events)
     set_settings(cluster, min_transfer_rate="256KiB/s", max_transfer_rate="256KiB/s")
     operation_id = submit_operation(cluster, "restore", directory)
     wait_until(lambda: api.count_events() > len(stored_events), "a restored event")
@@ -51,7 +54,8 @@ def restart_nodes(cluster):
 def test_cancelled_restore_counts_every_inserted_event(new_cluster, backup_directory):
     operation_id = start_slow_restore(new_cluster, backup_directory)
     counts = cancel_operation(new_cluster, operation_id)["restore"]
-    assert counts["inserted"] == new_cluster.get_api().count_events() < len(EVENTS)
+    restored_count = new_cluster.get_api().count_events() - len(OTHER_EVENTS)
+    assert counts["inserted"] == restored_count < len(EVENTS)
     assert "has_uncounted_events" not in counts
 
 
@@ -62,7 +66,7 @@ def test_restore_that_is_cancelled_after_a_crash_declares_its_count_a_lower_boun
     restart_nodes(new_cluster)
     counts = cancel_operation(new_cluster, operation_id)["restore"]
     assert counts["has_uncounted_events"]
-    assert counts["inserted"] <= new_cluster.get_api().count_events()
+    assert counts["inserted"] <= new_cluster.get_api().count_events() - len(OTHER_EVENTS)
 
 
 def test_resumed_restore_declares_the_duplicates_that_it_may_have_inserted(

@@ -115,4 +115,17 @@ foreach(mutation first_segment_counts last_segment_wins no_further_receipts no_u
   set_tests_properties(simulator_detects_${mutation} PROPERTIES PASS_REGULAR_EXPRESSION "wrong count")
 endforeach()
 
+add_library(attach_test_objects OBJECT recovery_tests/attach_test.cpp
+  recovery_tests/operation_fixture.cpp recovery_tests/recovery_fixture.cpp)
+target_link_libraries(attach_test_objects PUBLIC waybill_simulated_cluster GTest::gmock GTest::gtest_main)
+set_target_properties(attach_test_objects PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+foreach(mutation no_attach_overlap_check no_attach_head no_occupied_ranges)
+  add_executable(attach_test_${mutation})
+  target_link_libraries(attach_test_${mutation} PRIVATE mutation_${mutation} attach_test_objects)
+  add_test(NAME simulator_detects_${mutation}
+    COMMAND attach_test_${mutation} --gtest_fail_fast --gtest_filter=*BesideResends*)
+  set_tests_properties(simulator_detects_${mutation} PROPERTIES
+    PASS_REGULAR_EXPRESSION "a duplicate event")
+endforeach()
+
 add_subdirectory(mixed_version)

@@ -20,6 +20,7 @@ struct SubmitOptions {
   bool allows_data_loss = false;
   bool allows_other_tzdata = false;
   std::string tie_order;
+  bool should_verify_all = false;
   bool should_wait = false;
 };
 

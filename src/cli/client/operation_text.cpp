@@ -76,12 +76,16 @@ std::string FormatBackupResult(const Json& operation) {
   }
   if (!HasValue(operation, "backup") || !HasValue(operation["backup"], "events")) return "";
   const Json& backup = operation["backup"];
+  const uint64_t repaired_count = GetCount(backup, "repaired_parts");
+  const std::string repairs = fmt::format(
+      "It has found damage in the directory, and copied {} again; run `waybill backup verify`.\n",
+      FormatCount(repaired_count, "part"));
   return fmt::format(
-      "Backup {} has {} in {}, {}; it reuses {}, {}.\n", EscapeText(FormatCell(backup, "name")),
+      "Backup {} has {} in {}, {}; it reuses {}, {}.\n{}", EscapeText(FormatCell(backup, "name")),
       FormatCount(GetCount(backup, "events"), "event"),
       FormatCount(GetCount(backup, "parts"), "part"), FormatByteCount(GetCount(backup, "bytes")),
       FormatCount(GetCount(backup, "reused_parts"), "part"),
-      FormatByteCount(GetCount(backup, "reused_bytes")));
+      FormatByteCount(GetCount(backup, "reused_bytes")), repaired_count > 0 ? repairs : "");
 }
 
 std::string FormatPlan(const Json& plan) {

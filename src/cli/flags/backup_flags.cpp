@@ -68,9 +68,11 @@ void AddAcceptLossCommand(CommandSet& commands) {
 }  // namespace
 
 void AddBackupCommands(CommandSet& commands) {
-  CLI::App& backup =
-      AddOperationCommand(commands, commands.CreateOptions<SubmitOptions>(), "backup",
-                          "Back up every event, or manage a backup directory");
+  auto& backup_options = commands.CreateOptions<SubmitOptions>();
+  CLI::App& backup = AddOperationCommand(commands, backup_options, "backup",
+                                         "Back up every event, or manage a backup directory");
+  backup.add_flag("--verify-all", backup_options.should_verify_all,
+                  "Read every reused part, and copy the damaged ones again");
   backup.require_subcommand(0, 1);
   // CLI11 would also require the directory of the subcommands' parent.
   backup.callback([&backup] {

@@ -124,6 +124,7 @@ proto::BackupTaskRequest BackupRun::MakeRequest(proto::BackupTaskKind kind) cons
   request.set_is_expiry_held(true);
   request.set_allows_other_tzdata(spec_.allows_other_tzdata());
   request.set_tie_order(spec_.tie_order());
+  request.set_should_verify_all(spec_.should_verify_all());
   return request;
 }
 

@@ -87,6 +87,8 @@ void AddCounts(const proto::BackupCounts& counts, proto::BackupCounts& sum) {
   sum.set_copied_byte_count(sum.copied_byte_count() + counts.copied_byte_count());
   sum.set_reused_part_count(sum.reused_part_count() + counts.reused_part_count());
   sum.set_reused_byte_count(sum.reused_byte_count() + counts.reused_byte_count());
+  sum.set_verified_byte_count(sum.verified_byte_count() + counts.verified_byte_count());
+  sum.set_repaired_part_count(sum.repaired_part_count() + counts.repaired_part_count());
   sum.set_inserted_count(sum.inserted_count() + counts.inserted_count());
   sum.set_duplicate_count(sum.duplicate_count() + counts.duplicate_count());
   sum.set_expired_count(sum.expired_count() + counts.expired_count());

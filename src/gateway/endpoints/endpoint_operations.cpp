@@ -10,6 +10,7 @@
 #include "gateway/removal_check.h"
 #include "gateway/tie_order_parameter.h"
 #include "manifest/used_offsets.h"
+#include "manifest/verification_schedule.h"
 #include "router/routing.h"
 
 namespace waybill {
@@ -26,7 +27,8 @@ Status ReadOperationBody(EndpointCall& call, proto::OperationSpec& spec) {
     spec.add_shard_ids(*shard_id);
     return OkStatus();
   };
-  return ReadJsonBody(call, reader, {"shards", "dry_run", "allow_data_loss", "allow_other_tzdata"},
+  return ReadJsonBody(call, reader,
+                      {"shards", "dry_run", "allow_data_loss", "allow_other_tzdata", "verify_all"},
                       [&](std::string_view key, JsonValue& value) {
                         return key == "shards" ? reader.ReadElements(value, add_shard_id)
                                                : AddBooleanParameter(call, key, value);
@@ -89,6 +91,16 @@ StatusOr<proto::SubmitOperationRequest> ReadSubmitRequest(EndpointCall& call) {
     return absl::InvalidArgumentError(R"(only restore takes "tie_order")");
   }
   spec.set_tie_order(tie_order);
+  ASSIGN_OR_RETURN(const bool should_verify_all,
+                   parameters.GetChoice("verify_all", {"false", "true"}));
+  if (should_verify_all) {
+    if (spec.kind() != proto::OPERATION_KIND_BACKUP) {
+      return absl::InvalidArgumentError(R"(only backup takes "verify_all")");
+    }
+    RETURN_IF_ERROR(CheckTopology(call.router.GetTopology()));
+    RETURN_IF_ERROR(call.router.GetTopology()->CheckFeature(kVerificationScheduleFeature));
+    spec.set_should_verify_all(true);
+  }
   ASSIGN_OR_RETURN(const size_t is_dry_run, parameters.GetChoice("dry_run", {"false", "true"}));
   request.set_is_dry_run(is_dry_run == 1);
   const std::string* const request_id = parameters.FindValue("request_id");

@@ -61,6 +61,8 @@ void AddBackupMembers(const proto::OperationStatus& status, Json& result) {
     details["copied_parts"] = counts.copied_part_count();
     details["reused_parts"] = counts.reused_part_count();
     details["reused_bytes"] = counts.reused_byte_count();
+    details["verified_bytes"] = counts.verified_byte_count();
+    details["repaired_parts"] = counts.repaired_part_count();
     details["lookup_error"] = MakeOptionalText(status.backup_lookup_error());
   } else {
     details["inserted"] = counts.inserted_count();

@@ -26,6 +26,8 @@ struct UnlistedPart {
   ManifestEntry entry;
   LogIndex expected_head_version = 0;
   std::vector<PartId> inputs;
+  // An attach is a pending merge without inputs, which no record after this one commits.
+  LogIndex max_version = UINT64_MAX;
   // False if this process skipped edits, one of which may have committed the part.
   bool has_seen_all_edits = true;
   bool was_listed = false;     // In this run.
@@ -126,6 +128,8 @@ class ShardState {
   StatusOr<std::shared_ptr<const StoredPart>> AddInsertPart(std::shared_ptr<const Part> part,
                                                             LogIndex expected_head_version);
   void AddPendingMerge(std::span<const ManifestEntry> inputs, std::span<const PartInfo> outputs);
+  // Never shortens an earlier max_version.
+  void AddPendingAttach(std::span<const PartInfo> parts, LogIndex max_version);
   // For merge outputs whose commit was never sent, or was refused for good.
   void AbandonMerge(std::span<const PartInfo> outputs);
   // Takes over a part from an earlier run that is not in the manifest, or quarantines it.

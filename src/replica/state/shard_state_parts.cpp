@@ -166,6 +166,20 @@ void ShardState::AddPendingMerge(std::span<const ManifestEntry> inputs,
   changed_.NotifyAll();
 }
 
+void ShardState::AddPendingAttach(std::span<const PartInfo> parts, LogIndex max_version) {
+  for (const PartInfo& info : parts) {
+    if (index_.FindPart(info.id) != nullptr) continue;
+    UnlistedPart& part = unlisted_parts_[info.id];
+    if (part.state == UnlistedPart::State::kPendingMerge && part.max_version >= max_version)
+      continue;
+    part = {.state = UnlistedPart::State::kPendingMerge,
+            .entry = MakeEntry(info),
+            .max_version = max_version};
+    part.entry.insert_versions = {0, max_version};
+  }
+  changed_.NotifyAll();
+}
+
 void ShardState::AbandonMerge(std::span<const PartInfo> outputs) {
   for (const PartInfo& output : outputs) {
     const auto part = unlisted_parts_.find(output.id);

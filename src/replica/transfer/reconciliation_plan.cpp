@@ -7,6 +7,7 @@ namespace {
 
 bool CanStillCommit(const UnlistedPart& part, const ShardState& state, const Topology& topology) {
   if (part.state == UnlistedPart::State::kRetired) return false;
+  if (state.GetKnownIndex() >= part.max_version) return false;
   // Only its creator commits a part, and only until that node registers again.
   const PartId id = part.entry.part.id;
   const proto::Process* creator = topology.FindProcess(id.GetCreator());

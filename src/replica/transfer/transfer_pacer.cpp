@@ -29,6 +29,8 @@ constexpr Seconds kBurstDuration = 2ms;
 constexpr double kInitialRate = 16 * kMiB;
 constexpr double kMaxRateIncrement = 25 * kMiB;
 constexpr double kMinIncrementsToCeiling = 16;
+// While the node has no request that a transfer could delay.
+constexpr double kIdleRateIncreaseFactor = 5;
 constexpr double kRateDecreaseFactor = 0.7;
 constexpr Duration kMinProbeInterval = 30s;
 // The samples of a probe count after the earlier chunks have left the queues.
@@ -134,6 +136,7 @@ void TransferPacer::AdjustRate(TimePoint now) {
   const Settings settings = FromProto(topology_->GetMessage().settings());
   const auto max_rate = double(settings.max_transfer_bytes_per_second);
   const double min_rate = std::min(double(settings.min_transfer_bytes_per_second), max_rate);
+  const bool has_requests = lookups_.HasSamples() || syncs_.HasSamples();
   const bool are_lookups_slow = lookups_.FinishInterval();
   const bool are_syncs_slow = syncs_.FinishInterval() && !should_ignore_syncs_;
   const bool is_loop_slow = loop_delays_.FinishInterval();
@@ -149,6 +152,8 @@ void TransferPacer::AdjustRate(TimePoint now) {
         for (auto* monitor : {&lookups_, &syncs_, &loop_delays_})
           monitor->MarkSteadyValueOutdated();
       }
+    } else if (has_delayed_chunk_ && !has_requests) {
+      adaptive_rate_ *= kIdleRateIncreaseFactor;
     } else if (has_delayed_chunk_) {
       adaptive_rate_ += std::min(kMaxRateIncrement, max_rate / kMinIncrementsToCeiling);
     }

@@ -17,6 +17,7 @@ class LatencyMonitor {
 
   // is_steady: no transfer, or only one at the lowest rate, can have delayed the request.
   void AddSample(Duration latency, bool is_steady);
+  bool HasSamples() const { return sample_count_ > 0; }  // In the current interval.
   // Returns whether more than 1% of the samples since the last call were slow.
   bool FinishInterval();
   // The next complete window of steady samples then replaces the earlier ones.

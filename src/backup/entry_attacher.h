@@ -1,0 +1,44 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "backup/backup_reader.h"
+#include "backup/part_download.h"
+#include "replica/merge/attacher.h"
+
+namespace waybill {
+
+// Restores those entries of a backup whose hashes and times are vacant in the shard, as whole
+// parts.
+class EntryAttacher {
+ public:
+  // The references outlive the object. It adds to the counts of context.response.
+  EntryAttacher(const BackupTaskContext& context, const proto::BackupTaskRequest& request,
+                RestoreRules rules);
+  ~EntryAttacher();
+
+  // Returns RestoreBatchLimits::should_attach for the shard's current manifest.
+  EntryPredicate MakePredicate();
+  // Returns the entries that must be inserted instead. No row may be in flight meanwhile.
+  Task<std::vector<BackupEntry>> AttachEntries(std::vector<BackupEntry> entries);
+  // Whether one of those may have been attached after all.
+  bool HasUnknownOutcome() const { return has_unknown_outcome_; }
+
+ private:
+  StatusOr<std::shared_ptr<Replica>> FindReplica() const;
+  Task<> RunWorker(std::deque<BackupEntry>& queue, std::vector<BackupEntry>& failed_entries);
+  Task<Status> AttachEntry(BackupEntry entry);
+
+  const BackupTaskContext& context_;
+  const proto::BackupTaskRequest& request_;
+  const RestoreRules rules_;
+  const std::shared_ptr<AttachSource> source_ = std::make_shared<AttachSource>();
+  TimePoint update_time_ = TimePoint::min();  // Of source_->occupied.
+  int attach_count_ = 0;                      // In flight.
+  bool had_complete_counts_ = false;          // Before AttachEntries.
+  bool has_unknown_outcome_ = false;
+};
+
+}  // namespace waybill

@@ -1,0 +1,166 @@
+#include "replica/merge/attacher.h"
+
+#include <algorithm>
+
+#include "manifest/settings.h"
+
+namespace waybill {
+namespace {
+
+// A commit that has lost may still succeed later, since the overlap can disappear. So it is valid
+// for only this many log records, at least four seconds, and its holders keep their copies that
+// long.
+constexpr LogIndex kLeaseRecordCount = 1024;
+// Each request renews the lease.
+constexpr Duration kAdoptWaitDuration = 500ms;
+constexpr Duration kAdoptTimeout = 3s;
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kMinTransferTimeout = 10s;
+// A part shares the donor's rate with the other parts in transit, for each of two peers.
+constexpr uint64_t kTransferTimeFactor = 16;
+constexpr Duration kJournalSyncTimeout = 10s;
+
+}  // namespace
+
+// An attach must run to its end, even if the caller is cancelled.
+Task<Attacher::Result> Attacher::AttachParts(std::shared_ptr<AttachSource> source,
+                                             StagedParts staged) {
+  const Future<Result> result;
+  tasks_.Spawn(RunAttach(std::move(source), std::move(staged), result));
+  co_return co_await result.TakeValue();
+}
+
+Task<> Attacher::RunAttach(std::shared_ptr<AttachSource> source, StagedParts staged,
+                           Future<Result> result) {
+  const ShardState::WorkGuard guard = state_.BeginWork();
+  const Status status = co_await context_.store.PublishParts(staged.parts);
+  // Also after a failure, which may have published some of the parts.
+  state_.AddPendingAttach(staged.parts, state_.GetKnownIndex() + kLeaseRecordCount);
+  StatusOr<proto::CommitRequest> commit;
+  if (status.ok()) commit = co_await CollectHolders(*source, staged.parts);
+  Result outcome{status.ok() ? commit.status() : status};
+  if (commit.ok()) {
+    while (source->is_committing) co_await source->commit_ended.Wait();
+    source->is_committing = true;
+    outcome = co_await CommitParts(*source, staged, *std::move(commit));
+    source->is_committing = false;
+    source->commit_ended.NotifyAll();
+  }
+  if (!outcome.has_sent_commit) state_.AbandonMerge(staged.parts);
+  // No replica inserts these rows again if the log loses the commit, so a journal must prove that.
+  if (outcome.status.ok()) {
+    co_await state_.GetJournal()->Sync(context_.GetTime() + kJournalSyncTimeout);
+  }
+  result.SetValue(std::move(outcome));
+}
+
+Task<StatusOr<proto::CommitRequest>> Attacher::CollectHolders(const AttachSource& source,
+                                                              const std::vector<PartInfo>& parts) {
+  Clock& clock = context_.runtime.clock;
+  proto::AdoptPartsRequest request;
+  uint64_t byte_count = 0;
+  for (const PartInfo& part : parts) {
+    ToProto(MakeEntry(part), request.add_parts());
+    byte_count += part.byte_count;
+  }
+  const TimePoint start_time = clock.GetTime();
+  for (std::optional<TimePoint> quorum_time;;) {
+    CO_RETURN_IF_ERROR(state_.CheckServing());
+    if (source.should_stop()) co_return absl::CancelledError("the attach was stopped");
+    const TimePoint round_time = clock.GetTime();
+    request.set_max_version(state_.GetKnownIndex() + kLeaseRecordCount);
+    state_.AddPendingAttach(parts, request.max_version());
+    CO_RETURN_IF_ERROR(co_await CheckPartsStored(parts));
+    HolderPoll poll(clock, tasks_);
+    poll.AddVote(peers_.MakeOwnVote(CheckPartsStored(parts)));
+    int vote_count = 1;
+    for (Peer* peer : peers_.GetPeers()) {
+      if (!peers_.IsUsable(*peer)) continue;
+      poll.AddVote(peers_.RequestVote(kAdoptPartsMethod, *peer, request, kAdoptTimeout));
+      ++vote_count;
+    }
+    co_await poll.WaitForAllVotes(round_time + kAdoptTimeout);
+    const TimePoint now = clock.GetTime();
+    if (co_await poll.WaitForQuorum(now, std::bind_front(&PeerGroup::NeedsAnotherRack, &peers_))) {
+      proto::CommitRequest commit;
+      poll.FillHolders(commit);
+      if (!quorum_time) quorum_time = now;
+      // A replica that lacks a committed part answers no read of it, so the others get as long
+      // again.
+      if (commit.holders_size() == vote_count || now - *quorum_time > *quorum_time - start_time) {
+        *commit.mutable_added() = request.parts();
+        commit.mutable_attach()->set_max_version(request.max_version());
+        co_return commit;
+      }
+    }
+    const Settings settings = FromProto(context_.topology->GetMessage().settings());
+    const uint64_t rate =
+        std::min(settings.min_transfer_bytes_per_second, settings.max_transfer_bytes_per_second);
+    const Duration transfer_time =
+        1s * (vote_count > 1 ? kTransferTimeFactor * byte_count / rate : 0);
+    if (now - start_time > kMinTransferTimeout + transfer_time) {
+      co_return absl::UnavailableError("no peer has confirmed the parts");
+    }
+    co_await SleepUntil(clock, round_time + kRetryDelay);
+  }
+}
+
+Task<Attacher::Result> Attacher::CommitParts(AttachSource& source, const StagedParts& staged,
+                                             proto::CommitRequest commit) {
+  OccupiedRanges& occupied = source.occupied;
+  occupied.Update(state_.GetManifest());
+  for (const PartInfo& part : staged.parts) {
+    if (occupied.Overlaps(part.hash_range, part.time_range)) {
+      co_return Result{absl::AbortedError("the shard has received rows of the same times")};
+    }
+    occupied.AddAttachedPart(part.id);
+  }
+  commit.mutable_attach()->set_checked_version(occupied.GetCheckedVersion());
+  commit.set_commit_version(staged.commit_version);
+  commit.set_head_order_version(staged.order_version);
+  while (true) {
+    const auto outcome = co_await session_.SendCommit(state_, commit);
+    Status status = outcome.status();
+    if (outcome.ok() && *outcome != proto::COMMIT_OUTCOME_COMMITTED) {
+      status = MakeError(StatusCode::kAborted, "the coordinator answered {}",
+                         proto::CommitOutcome_Name(*outcome));
+    }
+    if (outcome.ok() || absl::IsInvalidArgument(status)) {
+      occupied.Update(state_.GetManifest());
+      co_return Result{status, true};
+    }
+    co_await SleepFor(context_.runtime.clock, kRetryDelay);
+  }
+}
+
+Task<Status> Attacher::AdoptParts(proto::AdoptPartsRequest request) {
+  CO_RETURN_IF_ERROR(state_.CheckServing());
+  std::vector<PartInfo> parts;
+  for (const proto::ManifestEntry& entry : request.parts()) parts.push_back(FromProto(entry).part);
+  state_.AddPendingAttach(parts, request.max_version());
+  const Future<Status> result;
+  TaskScope fetch;
+  fetch.Spawn(FetchParts(parts, result));
+  co_await result.WaitUntil(context_.runtime.clock, context_.GetTime() + kAdoptWaitDuration);
+  co_return co_await CheckPartsStored(std::move(parts));
+}
+
+Task<> Attacher::FetchParts(std::vector<PartInfo> parts, Future<Status> result) {
+  Status status;
+  for (size_t index = 0; index < parts.size() && status.ok(); ++index) {
+    status = co_await fetcher_.FetchPart(MakeEntry(parts[index]), TransferClass::kBulk);
+  }
+  result.SetValue(status);
+}
+
+Task<Status> Attacher::CheckPartsStored(std::vector<PartInfo> parts) {
+  for (const PartInfo& part : parts) {
+    const auto stored = state_.FindStoredPart(part.id);
+    if (!stored || !stored->is_durable) {
+      co_return MakeError(StatusCode::kUnavailable, "part {} is not stored", part.id);
+    }
+  }
+  co_return OkStatus();
+}
+
+}  // namespace waybill
