@@ -38,7 +38,6 @@ Task<CommitResult> CallCommit(Clock& clock, RpcClient& rpc, CoordinatorClient& c
   proto::RelayCommitRequest relayed;
   *relayed.mutable_commit() = std::move(request);
   relayed.set_relay_tick(route.relay_tick);
-  if (route.early_response) *relayed.mutable_early_response() = *route.early_response;
   CommitRace race;
   TaskScope calls;
   calls.Spawn(AwaitRelay(

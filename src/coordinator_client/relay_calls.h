@@ -20,8 +20,7 @@ inline constexpr Method<proto::CommitGroupRequest, proto::CommitGroupResponse> k
 struct CommitRoute {
   NodeId relay_node_id = 0;  // 0: direct.
   uint64_t relay_tick = 0;   // As in proto::RelayCommitRequest.
-  std::shared_ptr<proto::WriteResponse> early_response;
-  Duration hedge_delay{};  // After this, the commit is also sent directly.
+  Duration hedge_delay{};    // After this, the commit is also sent directly.
 };
 
 // Also sends request directly if the relay fails or is late, so an error is always a coordinator's.

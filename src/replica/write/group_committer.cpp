@@ -235,15 +235,6 @@ Task<> GroupCommitter::StartGroup(SubmissionQueue group) {
       if (segment.write_id != 0 && count > 0) link->receipts.push_back({segment.write_id, count});
     }
   }
-  const RowBatch& first_batch = *group.front()->batch;
-  if (group.size() == 1 && group.front()->cohort.call_count() > 0 &&
-      first_batch.GetInputRowCount() == trace.row_count) {
-    link->route.early_response = std::make_shared<proto::WriteResponse>();
-    link->route.early_response->set_writer_node_id(context_.node_id);
-    for (const uint64_t count : built->inserted_counts) {
-      link->route.early_response->add_segments()->set_inserted_count(count);
-    }
-  }
   trace.encoding_end_time = trace.quorum_time = context_.GetTime();
   tasks_.Spawn(CommitGroup(std::move(group), link, std::move(built->inserted_counts)));
 }

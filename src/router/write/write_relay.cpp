@@ -16,11 +16,6 @@ constexpr int kIdleTickCount = 4;
 // All gateways leave a relay that has failed for one, since two relays double a group's commits.
 constexpr Duration kYieldDuration = 1min;
 
-template <typename Value>
-Task<> StoreResponse(Task<Value> task, Future<Value> result) {
-  result.SetValue(co_await task);
-}
-
 Status CheckSegments(const proto::RelayWriteRequest& request) {
   uint64_t byte_count = 0;
   for (const auto& segment : request.segments()) {
@@ -50,7 +45,7 @@ WriteRelay::WriteRelay(Runtime& runtime, RpcClient& rpc, CoordinatorClient& coor
 void WriteRelay::Start(RpcServer& server) {
   server.AddMethod(kRelayWriteMethod, std::bind_front(&WriteRelay::HandleWrite, this));
   server.AddMethod(kRelayCommitMethod, [this](proto::RelayCommitRequest request) {
-    return HandleCommit(std::move(request));
+    return commits_.HandleCommit(std::move(request), GetTick() / 2);
   });
   tasks_.Spawn(RunTicks());
 }
@@ -110,20 +105,6 @@ void WriteRelay::AddSegments(const proto::RelayWriteRequest& request, TimePoint 
   request_added_.NotifyAll();
 }
 
-Task<StatusOr<proto::CommitResponse>> WriteRelay::HandleCommit(proto::RelayCommitRequest request) {
-  const std::pair key(request.commit().cursor().shard_id(), request.relay_tick());
-  proto::WriteResponse early = std::move(*request.mutable_early_response());
-  auto response = co_await commits_.HandleCommit(std::move(request), GetTick() / 2);
-  const auto result = results_.find(key);
-  if (response.ok() && response->outcome() == proto::COMMIT_OUTCOME_COMMITTED &&
-      early.segments_size() > 0 && result != results_.end()) {
-    early.set_version(response->update().position().index());
-    early.set_history_id(response->update().position().history_id());
-    result->second.SetValue(std::move(early));
-  }
-  co_return response;
-}
-
 Duration WriteRelay::GetTick() const {
   if (configured_tick_ > Duration()) return configured_tick_;
   const SharedTopology& topology = topology_.GetTopology();
@@ -169,13 +150,7 @@ Task<> WriteRelay::SendRequest(RequestKey key, ShardRequest request) {
                          .has_other_route = true};
   WriteAttempts attempts;
   const auto get_request = [&]() -> proto::WriteRequest& { return request.message; };
-  const Future<StatusOr<proto::WriteResponse>> future;
-  if (!is_late) results_[{shard_id, tick}] = future;
-  TaskScope calls;
-  calls.Spawn(
-      StoreResponse(sender_.SendRequest(hash_range, get_request, progress, attempts), future));
-  auto response = co_await future.TakeValue();
-  if (!is_late) results_.erase({shard_id, tick});
+  auto response = co_await sender_.SendRequest(hash_range, get_request, progress, attempts);
   if (!is_late) commits_.CancelCommit(shard_id, tick);
 
   google::protobuf::RepeatedPtrField<proto::WriteResponse> counts;

@@ -50,7 +50,6 @@ class WriteRelay {
   void AddSegments(const proto::RelayWriteRequest& request, TimePoint deadline,
                    const std::shared_ptr<GatewayCall>& call);
   Duration GetTick() const;
-  Task<StatusOr<proto::CommitResponse>> HandleCommit(proto::RelayCommitRequest request);
   Task<> RunTicks();
   Task<> SendRequest(RequestKey key, ShardRequest request);
 
@@ -63,7 +62,6 @@ class WriteRelay {
   CommitRelay commits_;
   NodeId node_id_ = 0;
   std::map<RequestKey, ShardRequest> requests_;
-  std::map<std::pair<ShardId, uint64_t>, Future<StatusOr<proto::WriteResponse>>> results_;
   uint64_t tick_count_ = 0;
   proto::CommitCohort cohort_;  // Of the last tick.
   TimePoint yield_end_time_ = TimePoint::min();
