@@ -8,9 +8,9 @@ therefore became more expensive, and slower, with each shard.
 
 ## Roofline
 
-A tick costs a shard six messages that no design avoids: its rows, the part to two followers, their votes, and the reply. A
+With a writer, a tick costs a shard at least six messages: its rows, the part to two followers, their votes, and the reply. A
 batch costs two for each group. At 48 shards, six groups and a tick of 20 ms, that is 29 + 12 for a batch. The relay needs
-eight for a shard, and 56 in all. On separate machines a batch needs six hops and an append; release 3 has eight, and the relay twelve.
+eight for a shard, and 56 in all. Between the gateway and its answer, release 3 has six hops and an append, and the relay ten.
 
 ## Design
 
@@ -73,11 +73,15 @@ delayed the batches that have one shard.
 | before | 13.8, 13.1 | 7.8, 7.0 | 0.59, 0.47 |
 | cohorts | 10.0, 10.3 | 5.5, 5.5 | 0.47, 0.37 |
 
+## The relay acknowledges
+
+The commit "Prototype an acknowledgement by the relay" answers the gateways as soon as the coordinator does, which saves two
+hops of ten. At 48 shards the simulated p50 fell from 26.7 to 24.2 ms, and with stragglers from 33.1 to 29.3. It is unsafe, because no
+replica may know of an acknowledged write. A safe one lets the replicas [agree](../docs/architecture.md#reads) on no version while a commit is
+with a relay, so they would refuse bounded reads after losing it and the coordinators together. It was removed.
+
 ## Not built
 
-- **The relay acknowledges** when the coordinator answers, which saves two hops of twelve. No replica might then know of an acknowledged
-  write. Replicas could no longer [agree](../docs/architecture.md#reads) on a version while a commit is with a relay, and so would refuse
-  bounded reads after losing it and the coordinators together.
-- **The outcome rides on the next tick**, which saves two messages more. It needs the same change, and more lookups with a token would call a coordinator.
+- **The outcome rides on the next tick**, which saves two messages more. It needs that acknowledgement, and more lookups with a token would call a coordinator.
 - **Votes go straight to the relay**, which saves one hop, but moves the rules for holders and racks there.
 - **The relay builds the parts**, and any two replicas suffice. Only runs on separate machines can show whether single writers set the p99.
