@@ -32,6 +32,8 @@ relay is a lost message.
 - **A relay at 20 Mbit/s** cost 430 to 620 ms in the simulator. Its queue grows before the verdict on its slowness, and the
   RPC layer sends no probe while bytes arrive. A gateway whose call is late now sends an empty one behind it, which a
   slow shard does not delay: 220 to 370 ms. Resending every late call would have done so at each election of etcd.
+- **That empty call** had a timeout from the latency of the successful calls. With all nodes 60 ms slow none succeeded, so every batch was
+  written twice. A failed call now counts as a lower bound.
 - **A relay that delays its messages by 100 ms** cost 636 ms, since it is on the path four times. Hedging the commit at three
   times the mean latency gave 559, because the hedged commits raised that mean. A writer now also commits directly for 500 ms
   after a late one: about 290 ms.

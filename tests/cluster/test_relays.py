@@ -59,7 +59,7 @@ def test_another_node_replaces_a_failed_relay(new_cluster, fault):
 
 
 @pytest.mark.soak
-def test_relays_start_at_the_finalize(new_cluster):
+def test_relays_start_at_the_finalize_and_survive_failures_around_it(new_cluster):
     cluster = new_cluster
     configure_long_tick(cluster)
     upgrades.start_previous_release(cluster, "--shards", 1)
@@ -69,5 +69,12 @@ def test_relays_start_at_the_finalize(new_cluster):
         upgrades.run_rolling_restart(cluster, BINARY_PATH)
         load.wait_for_service()
         assert not any(count_commit_calls(cluster, name) for name in names)
+        # The preferred relay misses the finalize, and its substitute fails right afterwards.
+        cluster.kill_processes(names[-1])
         upgrades.finalize_upgrade(cluster)
-        wait_for_relay(cluster, names)
+        relay_name = wait_for_relay(cluster, names[:-1])
+        cluster.start_processes(names[-1])
+        cluster.wait_until_healthy()
+        cluster.kill_processes(relay_name)
+        wait_for_relay(cluster, [name for name in names if name != relay_name])
+        cluster.start_processes(relay_name)

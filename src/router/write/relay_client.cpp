@@ -75,7 +75,9 @@ Task<RelayClient::CallResult> RelayClient::AwaitResponse(Task<CallResult> call, 
   tasks.Spawn(StoreResult(std::move(call), result));
   tasks.Spawn(WatchRelay(relay, result));
   CallResult response = co_await result.TakeValue();
-  if (response.ok()) latency_.AddSample(send_time, clock_.GetTime());
+  // Without the bound, a slowness of all nodes would fail every call before it gave a sample.
+  response.ok() ? latency_.AddSample(send_time, clock_.GetTime())
+                : latency_.AddLowerBound(send_time, clock_.GetTime());
   if (response.ok() && response->results_size() != segment_count) {
     response = MakeError(StatusCode::kUnavailable, "a relay gave {} results for {} segments",
                          response->results_size(), segment_count);

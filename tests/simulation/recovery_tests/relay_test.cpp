@@ -136,6 +136,19 @@ TEST_F(RelayTest, ShardWithoutQuorumFailsAloneAndDoesNotDelayItsGroup) {
   }
 }
 
+TEST_F(RelayTest, SlownessOfAllNodesDoesNotMakeTheGatewaysWriteTwice) {
+  for (Server* node : cluster_.GetNodes()) node->process.SetSlowness({.send_delay = 60ms});
+  world_.RunFor(2s);
+  StartLoad();
+  world_.RunFor(3s);
+  request_counts_.clear();
+  world_.RunFor(1s);
+  EXPECT_LE(request_counts_[kWriteMethod.id], kShardCount * (1s / kMinRelayTick));
+  for (Server* node : cluster_.GetNodes()) node->process.SetSlowness({});
+  world_.RunFor(2s);
+  FinishLoad();
+}
+
 class SmallClusterTest : public RelayFixture {
  protected:
   SmallClusterTest() : RelayFixture(RelayOptions()) {}
