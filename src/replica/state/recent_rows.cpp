@@ -13,6 +13,7 @@ namespace {
 // The unit of costs is the decoding of one row, with cold processor caches.
 constexpr size_t kPartCost = 48;
 constexpr size_t kHitSaving = 16;
+constexpr size_t kFilterProbesPerRow = 16;
 // One lookup decodes for about a millisecond at most.
 constexpr size_t kLookupBudget = 2048;
 constexpr size_t kMaxBalance = 2 * kLookupBudget;
@@ -36,8 +37,9 @@ void RecentRows::RecordPart(uint64_t row_count) {
   balance_ -= std::min(balance_, kPartCost + row_count);
 }
 
-void RecentRows::RecordHits(size_t hit_count) {
-  balance_ = std::min(balance_ + hit_count * kHitSaving, kMaxBalance);
+void RecentRows::RecordLookup(size_t hit_count, size_t part_count) {
+  balance_ =
+      std::min(balance_ + hit_count * kHitSaving + part_count / kFilterProbesPerRow, kMaxBalance);
 }
 
 size_t RecentRows::GetBudget() const { return balance_ >= kMaxBalance / 2 ? kLookupBudget : 0; }
@@ -52,7 +54,7 @@ std::optional<RecentRows::ChunkId> RecentRows::TryAddRows(const Part& part, Hash
   if (cost > budget || weight > 3 * kLookupBudget || part.GetMemoryBytes().empty()) {
     return std::nullopt;
   }
-  budget -= cost;
+  budget = budget - cost < kPartCost ? 0 : budget - cost;
   if (removed_chunk_count_ > 0) Rebuild();
 
   const size_t offset = bytes_.size();

@@ -16,10 +16,10 @@ class RecentRows {
   // Identifies the rows of one part. It is never 0.
   using ChunkId = uint64_t;
 
-  // Compare what decoding the new parts would cost with what it would save the lookups, which find
-  // hit_count rows in insert parts. Both are called whether or not parts are decoded.
+  // Compare what decoding the new parts would cost with what it would save the lookups. Both are
+  // called whether or not parts are decoded. A lookup finds hit_count rows in part_count parts.
   void RecordPart(uint64_t row_count);
-  void RecordHits(size_t hit_count);
+  void RecordLookup(size_t hit_count, size_t part_count);
   // How much one lookup may decode, for TryAddRows. It is 0 while decoding does not pay.
   size_t GetBudget() const;
 

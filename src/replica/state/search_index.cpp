@@ -324,43 +324,39 @@ void SearchIndex::VisitUndecodedInserts(size_t slice_index, Visitor visit) const
   }
 }
 
-bool SearchIndex::MayHoldShipment(const InsertEntry& entry, uint64_t hash,
-                                  TimeRange time_range) const {
-  return entry.shipment_filter.GetFilter(shipment_buckets_).MayContain(hash) &&
-         entry.visible_range.Contains(hash) && entry.time_range.Overlaps(time_range);
-}
-
-void SearchIndex::AppendInsertParts(uint64_t hash, TimeRange time_range, PartList& parts) const {
-  for (const InsertEntry& entry : inserts_) {
+template <typename Iteration>
+void SearchIndex::AppendInsertParts(uint64_t hash, TimeRange time_range, Iteration visit_entries,
+                                    PartList& parts) const {
+  visit_entries([&](const InsertEntry& entry) {
     entry.shipment_filter.GetFilter(shipment_buckets_).PrefetchBucket(hash);
-  }
-  for (const InsertEntry& entry : inserts_) {
-    if (MayHoldShipment(entry, hash, time_range)) parts.push_back(entry.part);
-  }
+  });
+  const FilterKey key(hash);
+  visit_entries([&](const InsertEntry& entry) {
+    if (entry.shipment_filter.GetFilter(shipment_buckets_).MayContain(key) &&
+        entry.visible_range.Contains(hash) && entry.time_range.Overlaps(time_range)) {
+      parts.push_back(entry.part);
+    }
+  });
 }
 
 bool SearchIndex::AppendRecentRows(uint64_t hash, TimeRange time_range, HashRange shard_range,
                                    StampedRowList& rows, PartList& parts) const {
   const size_t slice_index = FindLookupSlice(shard_range, kSliceCount, hash);
   RecentRows& recent_rows = recent_rows_[slice_index];
-  const HashRange slice = GetLookupSlice(shard_range, kSliceCount, slice_index);
-  size_t budget = recent_rows.GetBudget();
-  VisitUndecodedInserts(slice_index, [&](const InsertEntry& entry) {
-    if (budget == 0 || !entry.part->stored) return;
-    const HashRange range = slice.Intersect(entry.visible_range);
-    entry.chunk_ids[slice_index] =
-        recent_rows.TryAddRows(*entry.part->stored->part, range, budget).value_or(0);
-  });
+  const auto visit_undecoded = [&](auto visit) { VisitUndecodedInserts(slice_index, visit); };
+  if (size_t budget = recent_rows.GetBudget(); budget > 0) {
+    const HashRange slice = GetLookupSlice(shard_range, kSliceCount, slice_index);
+    visit_undecoded([&](const InsertEntry& entry) {
+      if (budget == 0 || !entry.part->stored) return;
+      const HashRange range = slice.Intersect(entry.visible_range);
+      entry.chunk_ids[slice_index] =
+          recent_rows.TryAddRows(*entry.part->stored->part, range, budget).value_or(0);
+    });
+  }
   const std::optional<size_t> row_count = recent_rows.CopyRows(hash, time_range, rows);
   if (!row_count) return false;
-  VisitUndecodedInserts(slice_index, [&](const InsertEntry& entry) {
-    entry.shipment_filter.GetFilter(shipment_buckets_).PrefetchBucket(hash);
-  });
-  const size_t earlier_part_count = parts.size();
-  VisitUndecodedInserts(slice_index, [&](const InsertEntry& entry) {
-    if (MayHoldShipment(entry, hash, time_range)) parts.push_back(entry.part);
-  });
-  recent_rows.RecordHits(*row_count + parts.size() - earlier_part_count);
+  AppendInsertParts(hash, time_range, visit_undecoded, parts);
+  recent_rows.RecordLookup(*row_count + parts.size(), inserts_.size() - removed_insert_count_);
   return true;
 }
 
@@ -372,7 +368,8 @@ PartList SearchIndex::SelectByShipment(uint64_t hash, TimeRange time_range, Hash
   parts.reserve(kTypicalPartCount);
   if (recent_rows == nullptr ||
       !AppendRecentRows(hash, time_range, shard_range, *recent_rows, parts)) {
-    AppendInsertParts(hash, time_range, parts);
+    AppendInsertParts(
+        hash, time_range, [this](auto visit) { std::ranges::for_each(inserts_, visit); }, parts);
   }
   const bool has_match = location != nullptr && location->match;
   if (has_match) {

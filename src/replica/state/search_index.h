@@ -96,9 +96,11 @@ class SearchIndex {
   // The entries whose rows recent_rows_[slice_index] lacks, newest first.
   template <typename Visitor>
   void VisitUndecodedInserts(size_t slice_index, Visitor visit) const;
-  bool MayHoldShipment(const InsertEntry& entry, uint64_t hash, TimeRange time_range) const;
-  void AppendInsertParts(uint64_t hash, TimeRange time_range, PartList& parts) const;
-  // Returns false, and appends nothing, if the shipment has too many recent rows.
+  // visit_entries calls its argument with each entry to test.
+  template <typename Iteration>
+  void AppendInsertParts(uint64_t hash, TimeRange time_range, Iteration visit_entries,
+                         PartList& parts) const;
+  // parts is empty. Returns false, and appends nothing, if the shipment has too many recent rows.
   bool AppendRecentRows(uint64_t hash, TimeRange time_range, HashRange shard_range,
                         StampedRowList& rows, PartList& parts) const;
   void AppendMergedParts(HashRange hash_range, TimeRange time_range, PartList& parts) const;

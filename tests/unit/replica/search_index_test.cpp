@@ -188,13 +188,10 @@ TEST_P(SearchIndexTest, RecentRowsAndSelectedPartsHoldEachVisibleRowOnce) {
   EXPECT_GT(recent_row_count, 100);
 }
 
-TEST_P(SearchIndexTest, DecodesInsertPartsOnlyForLookupsThatFindRowsInThem) {
+TEST_P(SearchIndexTest, DecodesInsertPartsInStepsOnceLookupsFindRowsInThem) {
   for (int64_t time_us = 0; time_us < 100; ++time_us) AddInsertPart(MakeBatch({time_us}));
   const RowView row = DrawStoredRow();
   StampedRowList rows;
-  for (int count = 0; count < 1000; ++count) {
-    GetIndex().SelectByShipment(row.GetHash(), {.first = 100}, {}, &rows);
-  }
   std::vector<size_t> counts(6);
   for (size_t& count : counts) count = ReadTimeline(row).recent_row_count;
   EXPECT_THAT(counts, testing::ElementsAre(0, 0, testing::Gt(0), testing::Lt(100), 100, 100));
@@ -206,6 +203,14 @@ TEST_P(SearchIndexTest, DecodesNothingForRareLookupsBesideManyWrites) {
     AddInsertPart(DrawBatch(200));
     EXPECT_EQ(ReadTimeline(DrawStoredRow()).recent_row_count, 0);
   }
+}
+
+TEST_P(SearchIndexTest, DecodesManyInsertPartsToSpareTheirFilterProbes) {
+  for (int count = 0; count < 200; ++count) AddInsertPart(DrawBatch(3));
+  AddInsertPart(MakeBatch({0}));
+  const RowView row = model_.back().rows->GetRows().front();
+  for (int count = 0; count < 300; ++count) ReadTimeline(row, {.first = 1});
+  EXPECT_EQ(ReadTimeline(row).recent_row_count, 1);
 }
 
 TEST_P(SearchIndexTest, ReadsALongRecentTimelineFromItsParts) {
