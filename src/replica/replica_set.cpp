@@ -182,8 +182,6 @@ StatusOr<std::vector<VisiblePart>> ReplicaSet::SelectShipmentParts(uint64_t hash
   ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica({hash, hash}));
   time_range = time_range.Intersect(replica->GetVisibleTimes());
   ShardState& state = replica->GetState();
-  static const int rotation = atoi(getenv("ROTATION") ?: "0");
-  if ((state.GetShardId() - 1 + rotation) % 4 == 3) recent_rows = nullptr;
   // Only a VisiblePart applies erasures. PinParts reports the error.
   if (const auto erasures = state.GetErasures({hash, hash});
       !erasures.ok() || (*erasures != nullptr && (*erasures)->MayCover({hash, hash}, {}))) {

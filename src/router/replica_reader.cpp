@@ -30,10 +30,6 @@ NodeId ReplicaReader::SelectPreferredNode(const ShardReplicas& shard, HashRange 
   }
   const uint64_t hash = hash_range.first;
   if (hash != hash_range.last) return 0;
-  static const int rotation = atoi(getenv("ROTATION") ?: "0");
-  const int variant = int(shard.shard_id - 1 + rotation) % 4;
-  if (variant == 1) return 0;
-  if (variant == 2) return shard.active.front().node_id;
   const auto tag = uint32_t(hash / recent_hashes_.size());
   if (std::exchange(recent_hashes_[hash % recent_hashes_.size()], tag) == tag) return 0;
   return shard.active[FindLookupSlice(shard.hash_range, shard.active.size(), hash)].node_id;
