@@ -15,6 +15,7 @@ promise needs: 5 syncs a second for `bounded` reads, and 10 heartbeats on each l
 | The RPC timer, 50 ms after each call that had long ended | about 20 | The last reply cancels it, and an idle loop re-arms its timerfd. |
 | Heartbeats | 20 messages, and 10 timers that found a recent one | Only the end that would take over sends them, on its tick. |
 | all, measured | 103 | 50 |
+| The same with a heartbeat a second on an idle shard, and ticks of 200 ms there | | 29 |
 
 etcd took 0.38 to 0.40 cores, of which 0.12 remained with the coordinators stopped: its 10 ms heartbeats. One request for
 its metrics costs 6 ms, and there were 15 a second.
@@ -27,6 +28,12 @@ its metrics costs 6 ms, and there were 15 a second.
 
 `ProbePacer` measures the control hosts at a fifth of the rate until the appends become slower or a packet is lost. The
 standbys still call the appender every 10 ms, because that is how they detect its failure.
+
+| idle 48 x 3, cores, one run each | nodes | coordinators | etcd and launchers | all |
+|---|---|---|---|---|
+| before (three runs) | 0.85 to 0.90 | 0.27 to 0.28 | 0.39 to 0.40 | 1.53 to 1.57 |
+| shared ticks, `ProbePacer` | 0.66 | 0.19 | 0.33 | 1.18 |
+| and rare heartbeats on idle shards | 0.42 | 0.20 | 0.33 | 0.96 |
 
 ## Probes
 
@@ -44,7 +51,7 @@ standbys still call the appender every 10 ms, because that is how they detect it
 | Dense probes above a fixed latency of 15 ms | **Failed:** on this machine they were dense all the time, and etcd took 0.42 cores. The trigger is now relative, and only the appends count. |
 | The probe delay follows every reply | **Failed:** a starved peer got too few probes to extend the probe timeout, and `StarvationTest` failed in 3 of 20 seeds, against none. After a late probe reply the delay now stays short: none of 20. |
 | A timeout on each `epoll_pwait2` | Not kept: `transport.md` measured 1.5% more CPU time under load. |
-| Heartbeats once a second on an idle shard | Rejected on paper: the first write after a writer's pause would wait 350 ms instead of 175. It would save about 15 wake-ups a second. |
+| Rare heartbeats on an idle shard, and nothing else | Rejected on paper: the first write after a writer's pause would wait for two detections, 350 ms. A follower now adopts the suspicion of the gateway that turns to it, and waits 25 ms for a probe. So that write waits 200 ms, against 175 to 275 before (by calculation). |
 | etcd's heartbeat at 20 ms | Rejected on paper: it saves 0.05 cores, but a follower would tolerate a 60 ms stall of the leader instead of 80. |
 | Heartbeats of all nodes on one wall-clock tick | Rejected on paper: 5 idle appends a second instead of 20, but the appender would stall for milliseconds under load. |
 
@@ -58,3 +65,10 @@ messages. Simulated, in twelve seeds:
 |---|---|---|
 | Independent stalls, for half of the time | 9 | 0 |
 | The same delay, loss, bandwidth, disk or CPU quota | 3 | 0 |
+
+With real processes that all ran a quarter of the time, writers still gave up their roles: their own load made them much
+slower than their starved followers, which then became as slow. And late merges made followers degraded. Now a peer whose
+event loop keeps being over 12 ms late is no alternative, and lateness degrades nobody while all peers are. In 12 s of
+starvation at 4 x 3, one run had 5 verdicts, 5 takeovers and 13 degraded replicas before, and one had none afterwards; the
+machine was much busier in the second. Both runs had three or four verdicts just after the starvation, while the writers
+worked off their backlog. Telling a busy writer from a slow one would need its thread's CPU time.

@@ -4,11 +4,11 @@
 #include <functional>
 
 #include "manifest/quorum.h"
+#include "rpc/liveness.h"
 
 namespace waybill {
 namespace {
 
-constexpr Duration kHeartbeatTimeout = 2s;
 // Every running node reports to a new appender within this time.
 constexpr Duration kHeartbeatGracePeriod = 750ms;
 constexpr Duration kHeartbeatCheckInterval = 20ms;

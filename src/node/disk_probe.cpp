@@ -8,6 +8,7 @@
 
 #include "common/hash.h"
 #include "common/log.h"
+#include "rpc/liveness.h"
 #include "runtime/pending_disk_calls.h"
 #include "storage/file_operations.h"
 #include "storage/layout.h"
@@ -15,7 +16,6 @@
 namespace waybill {
 namespace {
 
-constexpr Duration kProbeInterval = 1s;
 // The timeout is counted in intervals, so that a pause of this process uses up only one.
 constexpr int kTimeoutIntervalCount = 5;
 constexpr Duration kCheckTimeout = 3s;
@@ -62,7 +62,7 @@ Status ProbePartFile(FileSystem& file_system, const std::string& path, uint64_t 
 }
 
 Status MakeTimeoutError(std::string_view description,
-                        Duration timeout = kTimeoutIntervalCount * kProbeInterval) {
+                        Duration timeout = kTimeoutIntervalCount * kHealthCheckInterval) {
   return MakeError(StatusCode::kDeadlineExceeded, "{} has not finished after {} s", description,
                    timeout / 1s);
 }
@@ -122,7 +122,8 @@ Task<Status> DiskProbe::CheckNow() {
 
 Task<> DiskProbe::WaitForNextRound(Probe& probe) {
   probe.finished_count = probe.started_count;
-  co_await round_requested_.WaitUntil(runtime_.clock, runtime_.clock.GetNextTick(kProbeInterval),
+  co_await round_requested_.WaitUntil(runtime_.clock,
+                                      runtime_.clock.GetNextTick(kHealthCheckInterval),
                                       [&] { return probe.requested_count > probe.started_count; });
   ++probe.started_count;
 }
@@ -146,7 +147,7 @@ Task<> DiskProbe::RunWriteProbes() {
 
 Task<> DiskProbe::ReportWriteTimeout(std::string path) {
   for (int count = 0; count < kTimeoutIntervalCount; ++count) {
-    co_await SleepFor(runtime_.clock, kProbeInterval);
+    co_await SleepFor(runtime_.clock, kHealthCheckInterval);
   }
   SetResult(MakeTimeoutError("a write and read of " + path), write_result_);
 }
@@ -171,7 +172,7 @@ Task<> DiskProbe::MonitorPendingCalls() {
   std::deque<uint64_t> call_ids(kTimeoutIntervalCount - 1, 0);
   while (true) {
     call_ids.push_back(GetLastDiskCallId());
-    co_await SleepUntilTick(runtime_.clock, kProbeInterval);
+    co_await SleepUntilTick(runtime_.clock, kHealthCheckInterval);
     const std::string call = DescribePendingDiskCall(data_directory_, call_ids.front());
     call_ids.pop_front();
     SetResult(call.empty() ? OkStatus() : MakeTimeoutError(call), pending_call_result_);

@@ -6,14 +6,12 @@
 
 #include "common/log.h"
 #include "node/link_monitor.h"
+#include "rpc/liveness.h"
 #include "runtime/task_group.h"
 
 namespace waybill {
 namespace {
 
-// Two sync intervals. With two rounds of probes, a partition is detected within a second.
-constexpr Duration kMaxAnswerAge = 400ms;
-constexpr Duration kStatusTimeout = 1s;
 // The sample keeps a failover of the coordinator from making every node call every other.
 constexpr size_t kSampleShardCount = 3;
 // Most nodes of that sample may still be a minority of all. This one bounds a node's connections.
@@ -59,7 +57,7 @@ Task<bool> HasShardMoved(RpcClient& rpc, SharedTopology topology, size_t shard_i
     const proto::Process& node = *topology->FindProcess(replica.node_id());
     if (replica.state() == proto::REPLICA_STATE_SEEDING || node.rpc_address().empty()) continue;
     calls.push_back(
-        rpc.Call(kNodeStatusMethod, {node.rpc_address(), node.id()}, {}, kStatusTimeout));
+        rpc.Call(kNodeStatusMethod, {node.rpc_address(), node.id()}, {}, kHealthCallTimeout));
   }
   bool has_answer = false;
   bool is_served = false;
@@ -104,7 +102,7 @@ Task<> MonitorIsolation(Clock& clock, RpcClient& rpc, TopologyWatcher& watcher, 
                         std::function<TimePoint()> get_current_time) {
   const TimePoint registration_time = clock.GetTime();
   const auto get_deadline = [&] {
-    return std::max(get_current_time(), registration_time) + kMaxAnswerAge;
+    return std::max(get_current_time(), registration_time) + kMaxSyncAge;
   };
   TaskScope topology_monitor;
   topology_monitor.Spawn(MonitorTopology(clock, rpc, watcher, node_id, get_deadline));

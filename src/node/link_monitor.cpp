@@ -5,18 +5,16 @@
 #include <utility>
 
 #include "coordinator_client/process_probe.h"
+#include "rpc/liveness.h"
 #include "runtime/task_group.h"
 
 namespace waybill {
 namespace {
 
-// The RpcClient detects a silent peer much sooner.
-constexpr Duration kCallTimeout = 2s;
-constexpr Duration kCheckInterval = 1s;
 // A link is down after this many failures in a row. That takes longer than a heartbeat timeout, so
 // a process that has exited is reported as down, and not as unreachable.
 constexpr int kMinDownFailureCount = 22;
-// The same for a link that is checked once in each kCheckInterval.
+// The same for a link that is checked once in each kHealthCheckInterval.
 constexpr int kMinGatewayFailureCount = 4;
 // Parts need packets of the full size, which a link with a wrong MTU drops. Above a jumbo frame.
 constexpr size_t kReplicaProbePaddingSize = 9 * kKiB;
@@ -28,7 +26,7 @@ constexpr Duration kRetryWindow = 750ms;
 }  // namespace
 
 Task<Status> CheckLink(RpcClient& rpc, const proto::Process& process, size_t padding_size) {
-  return ProbeProcess(rpc, process, kCallTimeout, padding_size);
+  return ProbeProcess(rpc, process, kHealthCallTimeout, padding_size);
 }
 
 LinkMonitor::LinkMonitor(Clock& clock, RpcClient& rpc, const SharedTopology& topology,
@@ -126,14 +124,14 @@ Task<> LinkMonitor::MonitorLink(proto::Process process, Link& link) {
     }
     failure_count = status.ok() ? 0 : std::min(failure_count + 1, kMinDownFailureCount);
     if (status.ok() || failure_count == kMinDownFailureCount) link.result = status;
-    co_await SleepUntilTick(clock_, status.ok() ? kCheckInterval : kTickInterval);
+    co_await SleepUntilTick(clock_, status.ok() ? kHealthCheckInterval : kTickInterval);
   }
 }
 
 // The RpcClient keeps probing an unreachable address until it answers.
 Task<> LinkMonitor::MonitorGatewayLinks() {
   while (true) {
-    co_await SleepUntilTick(clock_, kCheckInterval);
+    co_await SleepUntilTick(clock_, kHealthCheckInterval);
     auto previous_counts = std::exchange(gateway_failure_counts_, {});
     for (const proto::Shard& shard : topology_->GetMessage().shards()) {
       for (const proto::ReplicaAssignment& replica : shard.replicas()) {

@@ -285,6 +285,7 @@ Task<Status> Replica::FillVote(Task<Status> is_holder, proto::HoldResponse& resp
 }
 
 Task<Status> Replica::StoreInsertPart(proto::ReplicateRequest request) {
+  peers_.RecordWrite();
   CO_ASSIGN_OR_RETURN(auto part, Part::OpenFromMemory(std::move(*request.mutable_part())));
   const PartInfo& info = part->GetInfo();
   if (part->GetClusterId() != context_.topology->GetClusterId() ||

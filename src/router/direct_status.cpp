@@ -4,10 +4,10 @@
 #include <map>
 #include <set>
 
+#include "rpc/liveness.h"
+
 namespace waybill {
 namespace {
-
-constexpr Duration kCallTimeout = 1s;
 
 using NodeAnswers = std::map<NodeId, proto::NodeStatusResponse>;
 
@@ -17,7 +17,7 @@ Task<NodeAnswers> CallNodes(RpcClient& rpc, const proto::Topology& topology) {
     if (process.role() != proto::ROLE_NODE || process.rpc_address().empty()) continue;
     calls.emplace_back(
         process.id(),
-        rpc.Call(kNodeStatusMethod, {process.rpc_address(), process.id()}, {}, kCallTimeout));
+        rpc.Call(kNodeStatusMethod, {process.rpc_address(), process.id()}, {}, kHealthCallTimeout));
   }
   NodeAnswers answers;
   for (auto& [node_id, call] : calls) {

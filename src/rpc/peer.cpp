@@ -100,6 +100,12 @@ void Peer::StartCheck() {
   ScheduleCheck(std::max(now, last_activity_time_ + GetProbeDelay(now)));
 }
 
+void Peer::AdoptSuspicion() {
+  if (!IsReachable()) return;
+  if (probe_wait_ == Duration::zero()) CheckReachablePeer(context_.runtime.clock.GetTime());
+  probe_wait_ = std::max(probe_wait_, context_.options.probe_timeout);
+}
+
 TimePoint Peer::HandleTimeouts(TimePoint now) {
   if (check_time_ <= now) IsReachable() ? CheckReachablePeer(now) : CheckUnreachablePeer(now);
   TimePoint next_time = check_time_;

@@ -90,6 +90,8 @@ class Peer final : public AutoUnlinkHook, private ConnectionHandler {
   void Preconnect();
   // Probes as if a call had been pending since the last reply, unless the peer is being checked.
   void StartCheck();
+  // See RpcClient::AdoptSuspicion.
+  void AdoptSuspicion();
   void AbandonCall(const PendingCall& call) { calls_.erase(calls_.iterator_to(call)); }
 
   // Handles whatever is due at now, and returns the time at which something is next due.

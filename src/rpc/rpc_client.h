@@ -60,6 +60,10 @@ class RpcClient {
   // to address that replaces the failed one then does not wait for a second detection.
   void SetCriticalAddress(std::string_view address) { critical_address_ = address; }
 
+  // For an address that another process has found unreachable: probes it at once, and waits for
+  // only a fifth of the probe timeout.
+  void AdoptSuspicion(std::string_view address) { GetOrAddPeer(address).AdoptSuspicion(); }
+
   // True for an address that has not been called yet.
   bool IsReachable(std::string_view address) const;
   // For a process that has left: closes the connection, stops probing, and fails the pending calls

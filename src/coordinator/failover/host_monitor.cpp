@@ -3,14 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "rpc/liveness.h"
+
 namespace waybill {
 namespace {
 
 // At this rate, a loss of 3% of the packets hits about six calls in kLossWindow.
 constexpr Duration kCallInterval = 10ms;
 constexpr Duration kRetryDelay = 25ms;
-constexpr Duration kCallTimeout = 2s;
-constexpr Duration kReportLifetime = 1s;
 constexpr Duration kLossWindow = 2500ms;
 // For each loss in kLossWindow beyond the tolerated ones.
 constexpr Duration kLossPenalty = 20ms;
@@ -118,7 +118,7 @@ Task<StatusOr<proto::ControlHostReport>> HostMonitor::HandleReportRequest() cons
 Task<> HostMonitor::MonitorPeer(Peer& peer) {
   for (TimePoint due_time = clock_.GetTime();;) {
     if (clock_.GetTime() < due_time) co_await SleepUntil(clock_, due_time);
-    auto report = co_await rpc_.Call(kControlHostMethod, {peer.address}, {}, kCallTimeout);
+    auto report = co_await rpc_.Call(kControlHostMethod, {peer.address}, {}, kHealthCallTimeout);
     if (!report.ok()) {
       // One that answers with an error is stopping.
       if (rpc_.IsReachable(peer.address)) peer.report_expiry_time = TimePoint::min();
@@ -130,7 +130,7 @@ Task<> HostMonitor::MonitorPeer(Peer& peer) {
     if (report->has_anomaly()) pacer_.RequestDenseProbes(now);
     RecordLoss(peer);
     peer.report = *std::move(report);
-    peer.report_expiry_time = now + kReportLifetime;
+    peer.report_expiry_time = now + kHealthCallTimeout;
     if (peer.address == state_.GetAppenderAddress()) {
       due_time = std::max(now, due_time + kCallInterval);
     } else {

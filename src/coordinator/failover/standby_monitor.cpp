@@ -2,16 +2,10 @@
 
 #include <algorithm>
 
+#include "rpc/liveness.h"
 #include "runtime/signal.h"
 
 namespace waybill {
-namespace {
-
-constexpr Duration kHeartbeatInterval = 250ms;
-constexpr Duration kCallTimeout = 1s;
-constexpr Duration kHeartbeatTimeout = 2s;
-
-}  // namespace
 
 StandbyMonitor::StandbyMonitor(Clock& clock, const LogFollower& follower, RpcClient& rpc,
                                TrafficTracker& traffic_tracker, std::string address,
@@ -42,14 +36,15 @@ StandbyMonitor::EndpointList StandbyMonitor::ListDownEtcdEndpoints() const {
 Task<> StandbyMonitor::SendHeartbeats() {
   const ClusterState& state = follower_.GetState();
   while (!follower_.HasFatalError()) {
-    co_await SleepFor(clock_, kHeartbeatInterval);
+    co_await SleepUntilTick(clock_, kSyncInterval);
     if (!state.IsInitialized() || state.GetAppenderAddress() == address_) continue;
     proto::StandbyHeartbeatRequest request;
     request.set_rpc_address(address_);
     request.set_last_sample_time_us(GetLastSampleTimeUs());
     *request.mutable_down_etcd_endpoints() = ListDownEtcdEndpoints();
     const std::string address = state.GetAppenderAddress();
-    auto response = co_await rpc_.Call(kStandbyHeartbeatMethod, {address}, request, kCallTimeout);
+    auto response =
+        co_await rpc_.Call(kStandbyHeartbeatMethod, {address}, request, kHealthCallTimeout);
     if (response.ok() && !response->samples().empty() && state.GetAppenderAddress() == address) {
       traffic_tracker_.ReplaceHistory(std::move(*response->mutable_samples()));
     }

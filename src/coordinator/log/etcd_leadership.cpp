@@ -7,8 +7,6 @@
 namespace waybill {
 namespace {
 
-// The mean of a random delay. A fixed one could keep its phase within a CPU quota's period.
-constexpr Duration kPollInterval = 100ms;
 // Whoever has moved the leadership away, to stop or remove a member, has finished by then.
 constexpr Duration kMinLeaderAge = 1500ms;
 // Appends wait for a transfer.
@@ -44,7 +42,7 @@ Task<> EtcdLeadership::FollowEndpoints() {
       Member& member = members_[endpoint];
       if (member.poll.IsEmpty()) member.poll.Spawn(PollMember(endpoint, member));
     }
-    co_await SleepUntilTick(clock_);
+    co_await SleepUntilTick(clock_, 2 * kTickInterval);
   }
 }
 
@@ -74,8 +72,9 @@ Task<> EtcdLeadership::PollMember(std::string endpoint, Member& member) {
       if (log_.IsAppending()) log_.GetClient().PreferEndpoint(endpoint);
     }
     expected_revision = latest_revision_;
+    // A fixed delay could keep its phase within the period of a CPU quota.
     co_await pacer_.WaitForNextProbe(
-        clock_, now, kPollInterval / 2 + Duration(random_() % kPollInterval.count()));
+        clock_, now, kTickInterval / 2 + Duration(random_() % kTickInterval.count()));
   }
 }
 

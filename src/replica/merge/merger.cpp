@@ -362,7 +362,7 @@ Task<> Merger::MonitorProgress(const Merge& merge) {
     co_await SleepFor(context_.runtime.clock, kStallDelay);
     state_.ReportMergeStallUntil(context_.GetTime() + 2 * kStallDelay);
     // The writer is the last choice for a merge already, and would lose only its other role.
-    if (peers_.ChooseWriter() != context_.node_id) peers_.MarkDegraded("a merge has stalled");
+    if (peers_.ChooseWriter() != context_.node_id) peers_.MarkLate("a merge has stalled");
   }
 }
 

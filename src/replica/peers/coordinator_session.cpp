@@ -5,12 +5,11 @@
 #include "common/log.h"
 #include "manifest/proto_conversion.h"
 #include "manifest/topology_delta.h"
+#include "rpc/liveness.h"
 
 namespace waybill {
 namespace {
 
-// Leaves a bounded read 750 ms of its second for a coordinator or etcd failover.
-constexpr Duration kSyncInterval = 200ms;
 constexpr Duration kMinRetryDelay = 20ms;
 
 }  // namespace

@@ -3,25 +3,23 @@
 #include <algorithm>
 #include <array>
 #include <set>
+#include <utility>
 
 #include "common/log.h"
 #include "manifest/quorum.h"
+#include "rpc/liveness.h"
 
 namespace waybill {
 namespace {
 
-// With the probe timeouts, it bounds how late a replica notices that its writer has stopped.
-constexpr Duration kHeartbeatInterval = kTickInterval;
 constexpr Duration kMinHeartbeatInterval = 2ms;
-// A replica that no coordinator has confirmed for this long starts to rely on agreements.
-constexpr Duration kMaxConfirmationAge = 400ms;
-constexpr Duration kHeartbeatTimeout = 1s;
 // A longer round trip is a queue, in which all other messages to the peer wait too.
 constexpr Duration kMaxRoundTrip = 250ms;
 // One rack may acknowledge alone once the others have been silent for this long.
 constexpr Duration kRackOutageDelay = 3s;
 // A link that drops only large packets works again after each reconnection, until the next part.
 constexpr Duration kOneWayFaultMemory = 10s;
+constexpr Duration kIdleDelay = 2 * kHealthCheckInterval;
 constexpr Duration kSuspensionDuration = 500ms;
 
 }  // namespace
@@ -338,11 +336,12 @@ Task<> PeerGroup::RunHeartbeats() {
   Clock& clock = context_.runtime.clock;
   while (!state_.IsRetired()) {
     const TimePoint start_time = clock.GetTime();
-    const TimePoint next_tick = clock.GetNextTick();
+    const bool is_idle = IsIdle();
+    const TimePoint next_tick = clock.GetNextTick(is_idle ? kSyncInterval : kTickInterval);
     const bool was_caught_up = state_.IsCaughtUp();
     const bool needs_agreement = std::exchange(is_agreement_requested_, false) ||
                                  NeedsSeededWitness() ||
-                                 state_.GetCurrentTime() < start_time - kMaxConfirmationAge;
+                                 state_.GetCurrentTime() < start_time - kMaxSyncAge;
     const bool is_agreed =
         co_await RunHeartbeatRound(needs_agreement ? GetPeers() : ListSilentPeers()) &&
         was_caught_up;
@@ -353,8 +352,8 @@ Task<> PeerGroup::RunHeartbeats() {
     }
     TimePoint next_time = next_tick;
     for (const Peer* peer : peers_) {
-      const TimePoint silence_time = peer->message_time + kHeartbeatInterval;
-      if (silence_time > start_time && ShouldMonitor(*peer)) {
+      const TimePoint silence_time = peer->message_time + kTickInterval;
+      if (!is_idle && silence_time > start_time && ShouldMonitor(*peer)) {
         next_time = std::min(next_time, silence_time);
       }
     }
@@ -378,11 +377,33 @@ bool PeerGroup::ShouldMonitor(const Peer& peer) const {
   return peer.node_id == writer || (context_.node_id != writer && context_.node_id > peer.node_id);
 }
 
+bool PeerGroup::IsIdle() const {
+  return context_.GetTime() - std::max(unfit_time_, write_time_) > kIdleDelay &&
+         std::ranges::all_of(peers_, [this](const Peer* peer) {
+           return IsUsable(*peer) && peer->can_commit && peer->health == proto::HEALTH_NORMAL;
+         });
+}
+
+void PeerGroup::RecordWrite() {
+  const TimePoint now = context_.GetTime();
+  // It also ends the long sleep of the heartbeats.
+  if (now - std::exchange(write_time_, now) > kIdleDelay) RequestAgreement();
+}
+
+Task<> PeerGroup::CheckSuspectedWriter(NodeId node_id) {
+  Peer* const peer = FindPeer(node_id);
+  if (peer == nullptr || !IsIdle()) co_return;
+  context_.rpc.AdoptSuspicion(GetRecipient(*peer).address);
+  co_await RunHeartbeatRound({peer});
+}
+
 PeerList PeerGroup::ListSilentPeers() const {
+  const Duration interval = IsIdle() ? kHealthCheckInterval : kTickInterval;
   PeerList peers;
   for (Peer* peer : peers_) {
-    // The reply to the last tick's heartbeat must not count, nor must a late one of the peer.
-    const Duration max_silence = kHeartbeatInterval * (ShouldMonitor(*peer) ? 1 : 6) / 4;
+    // The reply to the previous heartbeat must not count, nor must a late one of the peer.
+    const Duration max_silence =
+        ShouldMonitor(*peer) ? interval - kTickInterval * 3 / 4 : interval * 3 / 2;
     if (peer->message_time + max_silence <= context_.GetTime() || !IsReachable(*peer)) {
       peers.push_back(peer);
     }
@@ -416,7 +437,7 @@ Task<bool> PeerGroup::RunHeartbeatRound(PeerList recipients) {
 Task<> PeerGroup::SendHeartbeat(Peer& peer,
                                 std::vector<proto::HeartbeatResponse>& agreeing_responses) {
   const bool is_witness = state_.IsSeeded() && peer.state != proto::REPLICA_STATE_SEEDING;
-  const auto response = co_await Call(kHeartbeatMethod, peer, {}, kHeartbeatTimeout);
+  const auto response = co_await Call(kHeartbeatMethod, peer, {}, kHealthCallTimeout);
   peer.is_responding = response.ok();
   if (response.ok() && is_witness && NeedsSeededWitness()) {
     state_.SetSeededWitness(

@@ -79,6 +79,10 @@ class PeerGroup {
   Status CheckDiskSpace() const;
   // Makes the other replicas preferred for a while. Unlike SuspendCommits, it refuses nothing.
   void MarkDegraded(std::string_view cause);
+  // MarkDegraded for background work that is late, unless the peers are starved too.
+  void MarkLate(std::string_view cause) {
+    if (!context_.slowness->AreAllPeersStarved()) MarkDegraded(cause);
+  }
   // node_id is this node or a peer.
   proto::Health GetHealth(NodeId node_id) const;
   // The nodes whose replica can commit, by health, then in assignment order from first_node_id on.
@@ -88,6 +92,12 @@ class PeerGroup {
 
   // Whether a peer that can commit has just been heard from, but has yet to answer a heartbeat.
   bool HasReturningPeer() const;
+
+  // An idle shard has few heartbeats, so call it for each part and commit.
+  void RecordWrite();
+  // Call it when a gateway has given up on the writer, node_id. On an idle shard, it returns once
+  // that replica has answered or counts as unreachable; a busy one knows already.
+  Task<> CheckSuspectedWriter(NodeId node_id);
 
   // Exchanges states with every reachable peer. If two replicas call it and then ChooseWriter, at
   // least one sees that the other can commit or is taking over, so they choose the same writer.
@@ -171,6 +181,8 @@ class PeerGroup {
   Task<> RunHeartbeats();
   // Whether this replica is a complete seed of which no current run of a peer has heard so.
   bool NeedsSeededWitness() const;
+  // Whether every replica is fit, and nothing has been written for a while.
+  bool IsIdle() const;
   bool ShouldMonitor(const Peer& peer) const;
   // The peers that are due for a heartbeat, or count as unreachable.
   PeerList ListSilentPeers() const;
@@ -196,6 +208,7 @@ class PeerGroup {
   Standing standing_;  // As announced to the peers.
   TimePoint start_time_ = context_.GetTime();
   TimePoint unfit_time_;  // When it last was not healthy, or could not commit.
+  TimePoint write_time_ = start_time_;
   uint64_t sequence_ = 0;
 
   Signal heartbeat_changed_;

@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "replica/peers/peer_group.h"
+#include "rpc/liveness.h"
 
 namespace waybill {
 namespace {
@@ -17,6 +18,7 @@ constexpr Duration kReclaimDelay = 30s;
 }  // namespace
 
 void PeerGroup::BeginCommit(bool is_taking_over) {
+  RecordWrite();
   is_committing_ = true;
   is_taking_over_ = is_taking_over;
 }
@@ -131,7 +133,7 @@ Task<> PeerGroup::RunAnnouncements() {
       co_await RunHeartbeatRound(GetPeers());
     } else {
       co_await standing_changed_.WaitUntil(context_.runtime.clock,
-                                           context_.runtime.clock.GetNextTick());
+                                           context_.runtime.clock.GetNextTick(kSyncInterval));
     }
   }
 }

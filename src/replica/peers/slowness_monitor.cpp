@@ -1,11 +1,13 @@
 #include "replica/peers/slowness_monitor.h"
 
 #include <algorithm>
+#include <ranges>
 #include <string_view>
 #include <utility>
 #include <vector>
 
 #include "common/log.h"
+#include "rpc/liveness.h"
 
 namespace waybill {
 namespace {
@@ -85,6 +87,15 @@ bool SlownessMonitor::IsSlow() const {
   return std::ranges::any_of(stages_, [&](const Slowness& stage) { return stage.IsSlow(now); });
 }
 
+bool SlownessMonitor::IsStarved(const Link& link) {
+  return link.latencies[proto::SLOW_STAGE_CPU].recent_latency >
+         kStageMargins[proto::SLOW_STAGE_CPU];
+}
+
+bool SlownessMonitor::AreAllPeersStarved() const {
+  return !links_.empty() && std::ranges::all_of(std::views::values(links_), IsStarved);
+}
+
 bool SlownessMonitor::IsOnProbation() const {
   const TimePoint now = runtime_.clock.GetTime();
   return std::ranges::any_of(stages_,
@@ -107,7 +118,7 @@ Task<> SlownessMonitor::RunIntervals(const LatencyHistogram& sync_latencies,
     const LatencyHistogram earlier_syncs = sync_latencies;
     const LossCounts earlier_losses = count_losses();
     // A fixed length could keep its phase within the period of a CPU quota that writes exhaust.
-    const TimePoint deadline = is_idle ? runtime_.clock.GetNextTick()
+    const TimePoint deadline = is_idle ? runtime_.clock.GetNextTick(kSyncInterval)
                                        : runtime_.clock.GetTime() + kTickInterval / 2 +
                                              Duration(runtime_.random() % kTickInterval.count());
     co_await SleepUntil(runtime_.clock, deadline);
@@ -183,6 +194,8 @@ void SlownessMonitor::UpdateStage(proto::SlowStage stage, Duration sustained_lat
   for (const auto& [node_id, link] : links_) {
     AlternativeLatency alternative = link.latencies[stage];
     if (alternative.recent_latency == Duration()) continue;
+    // A starved peer is no alternative, even if it is fast while it has no role.
+    if (IsStarved(link)) continue;
     // Two peers that are throttled at the same times have a short round trip between them.
     alternative.recent_latency =
         std::max(alternative.recent_latency, link.latencies[proto::SLOW_STAGE_CPU].recent_latency);

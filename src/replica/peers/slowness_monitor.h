@@ -36,6 +36,8 @@ class SlownessMonitor {
     return stages_[proto::SLOW_STAGE_DISK].IsSlow(runtime_.clock.GetTime());
   }
   bool IsOnProbation() const;
+  // Whether the event loops of all peers keep being late, so that none would do better.
+  bool AreAllPeersStarved() const;
   // Zero if it is unknown.
   Duration GetRoundTrip(NodeId node_id) const;
   void FillReport(proto::HealthReport& report) const;
@@ -60,6 +62,7 @@ class SlownessMonitor {
     TimePoint time = TimePoint::min();
   };
 
+  static bool IsStarved(const Link& link);
   // With one peer, the median over the coordinators, which tells which end of a link is slow.
   // Duration::max() with more peers, or if no coordinator answers.
   Duration GetReferenceRoundTrip(Duration CoordinatorRoundTrips::* field) const;

@@ -18,7 +18,6 @@ constexpr size_t kMaxBulkChunksInFlight = 8;
 constexpr Duration kSlowChunkDelay = 250ms;
 // A node with a failed disk drops what it fetches, so it must not ask its peers at full speed.
 constexpr Duration kFailedDiskDelay = 5s;
-constexpr Duration kFailedDiskPollInterval = 100ms;
 // After a failed combination of damaged copies, which may have read all of them.
 constexpr Duration kCombinationDelay = 3s;
 constexpr Duration kCombinationDelayPerMib = 1s;
@@ -97,7 +96,7 @@ Task<Status> PartFetcher::DownloadFromAnyDonor(Transfer& transfer) {
   const PartInfo& info = transfer.entry.part;
   for (const TimePoint deadline = context_.GetTime() + kFailedDiskDelay;
        context_.is_disk_failed && context_.GetTime() < deadline;) {
-    co_await SleepFor(context_.runtime.clock, kFailedDiskPollInterval);
+    co_await SleepFor(context_.runtime.clock, kTickInterval);
     CO_RETURN_IF_ERROR(CheckStillNeeded(info.id));
   }
   CO_ASSIGN_OR_RETURN(const auto reservation,

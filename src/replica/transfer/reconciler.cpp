@@ -124,8 +124,8 @@ void Reconciler::CheckForOverdueParts() {
         part->stored ? part->attach_time + kMaxSyncLag : part->listed_time + kMaxFetchDelay;
     if (part->is_unavailable || now <= deadline) continue;
     if (part->stored) context_.slowness->RecordPendingSync(now - part->attach_time);
-    peers_.MarkDegraded(part->stored ? "its disk is slower than those of its peers"
-                                     : "the fetch of a live part is overdue");
+    peers_.MarkLate(part->stored ? "its disk is slower than those of its peers"
+                                 : "the fetch of a live part is overdue");
     return;
   }
 }

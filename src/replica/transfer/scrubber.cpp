@@ -9,7 +9,6 @@ namespace waybill {
 namespace {
 
 constexpr int kMaxReadAttempts = 3;
-constexpr Duration kReadRetryDelay = 100ms;
 
 // The id of the verification that a replica starts after it has found damage.
 constexpr uint64_t kSweepJobId = 0;
@@ -18,7 +17,6 @@ constexpr int kMaxReportedFindings = 100;
 // A verification is idle for this multiple of its read time, so that it slows down on a busy disk.
 constexpr int kIdleTimeFactor = 3;
 constexpr Duration kFreshnessTimeout = 5s;
-constexpr Duration kHealPollInterval = 100ms;
 // How long healing may make no progress: with parts in transit, and with only unavailable ones.
 constexpr Duration kHealTimeout = 60s;
 constexpr Duration kUnavailableTimeout = 3s;
@@ -166,7 +164,7 @@ Task<StatusOr<bool>> Scrubber::CheckPart(PartId id, ReadPath path) {
       unreadable_parts_changed_.NotifyAll();
       break;
     }
-    co_await SleepFor(context_.runtime.clock, kReadRetryDelay);
+    co_await SleepFor(context_.runtime.clock, kTickInterval);
   }
   co_return false;
 }
@@ -360,7 +358,7 @@ Task<Status> Scrubber::CheckAndHeal(Verification& job) {
 
 Task<Status> Scrubber::WaitUntilHealed(LogIndex version, proto::VerifyResponse& progress) {
   size_t min_missing_count = std::numeric_limits<size_t>::max();
-  for (TimePoint progress_time;; co_await SleepFor(context_.runtime.clock, kHealPollInterval)) {
+  for (TimePoint progress_time;; co_await SleepFor(context_.runtime.clock, kTickInterval)) {
     size_t missing_count = 0;
     size_t unavailable_count = 0;
     progress.clear_missing_parts();

@@ -2,10 +2,11 @@
 
 #include <utility>
 
+#include "rpc/liveness.h"
+
 namespace waybill {
 namespace {
 
-constexpr Duration kCheckInterval = 1s;
 // A gateway has given up by then. Counted in intervals, so that a pause uses up only one.
 constexpr int kTimeoutIntervalCount = 5;
 
@@ -28,7 +29,7 @@ Task<> WriteMonitor::RunChecks() {
   };
   while (true) {
     const std::optional<TimePoint> oldest_time = get_oldest_time();
-    co_await SleepUntilTick(context_.runtime.clock, kCheckInterval);
+    co_await SleepUntilTick(context_.runtime.clock, kHealthCheckInterval);
     const bool is_pending = oldest_time && oldest_time == get_oldest_time();
     const bool has_failed = std::exchange(has_failed_, false);
     const bool has_succeeded = std::exchange(has_succeeded_, false);
@@ -41,7 +42,7 @@ Task<> WriteMonitor::RunChecks() {
 }
 
 Status WriteMonitor::FindWriteError() const {
-  constexpr int64_t kSeconds = kTimeoutIntervalCount * kCheckInterval / 1s;
+  constexpr int64_t kSeconds = kTimeoutIntervalCount * kHealthCheckInterval / 1s;
   if (peers_.ChooseWriter() != context_.node_id) return OkStatus();
   if (std::max(pending_interval_count_, failing_interval_count_) < kTimeoutIntervalCount) {
     if (unsuccessful_interval_count_ < kTimeoutIntervalCount || context_.part_read_result.ok()) {

@@ -49,6 +49,7 @@ Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest req
   peers_.UpdateStanding();
   NodeId writer = peers_.ChooseWriter();
   if (writer != context_.node_id && !request.is_first_attempt() && request.hop_count() == 0) {
+    co_await peers_.CheckSuspectedWriter(writer);
     co_await WaitForHandover(context_, peers_, writer);
     writer = peers_.ChooseWriter();
   }

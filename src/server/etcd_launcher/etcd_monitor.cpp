@@ -8,6 +8,7 @@
 #include "coordinator_client/stop_survey.h"
 #include "etcd/etcd_admin.h"
 #include "http/http_client.h"
+#include "rpc/liveness.h"
 #include "runtime/task_group.h"
 #include "server/etcd_launcher/peer_probe.h"
 
@@ -15,13 +16,10 @@ namespace waybill {
 namespace {
 
 constexpr Duration kCallTimeout = 750ms;
-constexpr Duration kPollInterval = 1s;
 constexpr Duration kLinkPollInterval = 2s;
-constexpr Duration kLinkRetryDelay = 200ms;
 // etcd calls a link active until it has read nothing for 5 s (rafthttp.ConnReadTimeout).
 constexpr Duration kLinkFailureDelay = 5200ms;
 constexpr Duration kLinkSampleTimeout = 1500ms;
-constexpr Duration kRetryDelay = 100ms;
 constexpr int kSyncsPerCommitTimeout = 10;
 // A shorter series of failures can be a leader election.
 constexpr Duration kMinDownDuration = 1s;
@@ -104,7 +102,7 @@ Task<> EtcdMonitor::PollMember(std::string endpoint, Member& member) {
       if (clock.GetTime() >= down_time) member.is_up = false;
       if (!HasQuorum() && member.probe.IsEmpty()) member.probe.Spawn(ProbeProcess(member));
     }
-    co_await SleepFor(clock, list.ok() ? kPollInterval : kRetryDelay);
+    co_await SleepFor(clock, list.ok() ? kHealthCheckInterval : kTickInterval);
   }
 }
 
@@ -114,7 +112,7 @@ Task<> EtcdMonitor::ProbeProcess(Member& member) {
   const std::set<std::string> peer_urls = {member.peer_url};
   const EtcdPeers peers = co_await ProbePeers(runtime_, tls_, peer_urls);
   member.is_running = peers.begin()->second.directory || peers.begin()->second.members;
-  co_await SleepFor(runtime_.clock, kLinkRetryDelay);
+  co_await SleepFor(runtime_.clock, kSyncInterval);
 }
 
 bool EtcdMonitor::HasQuorum() const {
@@ -165,7 +163,7 @@ Task<StatusOr<proto::CheckEtcdMembersResponse>> EtcdMonitor::CheckMembers(
   }
   while (std::ranges::any_of(members_, lacks_sample) &&
          clock.GetTime() < link_time + kLinkSampleTimeout) {
-    co_await SleepFor(clock, kRetryDelay);
+    co_await SleepFor(clock, kTickInterval);
   }
   proto::ClusterStatusResponse status;
   AddClusterStatus(status);
@@ -182,7 +180,7 @@ Task<StatusOr<proto::CheckEtcdMembersResponse>> EtcdMonitor::CheckMembers(
 Task<> EtcdMonitor::PollPeerLinks(std::string endpoint, Member& member) {
   const auto client = CreateClient(runtime_, endpoint, tls_);
   for (TimePoint sample_time = TimePoint::min(); client.ok();) {
-    co_await SleepUntilTick(runtime_.clock, kLinkRetryDelay);
+    co_await SleepUntilTick(runtime_.clock, kSyncInterval);
     // A status shows the appender's samples, and each one costs etcd 6 ms of CPU time.
     const Duration interval =
         kLinkPollInterval * (log_.IsAppending() ? 1 : ProbePacer::kSparseFactor);

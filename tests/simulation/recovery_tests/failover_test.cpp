@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "event/row.h"
 #include "simulation/recovery_tests/latency_fixture.h"
 
 namespace waybill {
@@ -33,6 +34,32 @@ TEST_P(RackReturnTest, ReturnOfAReplicaAndACoordinatorDelaysNoRequest) {
   EXPECT_TRUE(cluster_.ListUnreadyNodes().empty());
 }
 
+class IdleShardTest : public testing::TestWithParam<uint64_t>, protected LatencyFixture {
+ protected:
+  IdleShardTest() : LatencyFixture(GetParam(), /*gateway_count=*/1) {}
+
+  Duration TimeWrite() {
+    std::string rows;
+    AppendRow({.shipment_id = "A", .time_us = kSimulatedEpochUs + ++row_count_}, rows);
+    const Duration start_time = world_.GetElapsedTime();
+    const auto result = world_.RunTask(SimulatedCluster::CallNode<WriteResult>(
+        *cluster_.GetNodes().back(),
+        [rows](NodeProgram& program) { return program.WriteRows(rows); }));
+    EXPECT_EQ(result.value().error, OkStatus());
+    return world_.GetElapsedTime() - start_time;
+  }
+
+  int64_t row_count_ = 0;
+};
+
+TEST_P(IdleShardTest, PausedWriterIsDetectedOnlyOnce) {
+  TimeWrite();
+  world_.RunFor(10s + GetParam() * 170ms);
+  cluster_.GetNode(GetWriterName()).process.Pause();
+  EXPECT_LT(TimeWrite() / 1ms, 300);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, IdleShardTest, testing::Range<uint64_t>(1, 7));
 INSTANTIATE_TEST_SUITE_P(Seeds, RackReturnTest, testing::Range<uint64_t>(1, 4));
 
 }  // namespace
