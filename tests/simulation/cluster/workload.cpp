@@ -147,6 +147,7 @@ Task<> Workload::WriteAndReadBack(EventList batch, Duration delay) {
 
   // A wrong answer is most likely from a replica that has missed the write.
   co_await SleepFor(cluster_.GetClientClock(), kReplicationDelay);
+  if (event.acknowledgements.empty()) co_return;  // Its loss was accepted meanwhile.
   for (Server* node : manifest_checker_.ListReplicasWithout(event)) {
     if (!node->IsRunning()) continue;
     for (const ReadBackKind kind : kReadBackKinds) {
@@ -157,7 +158,8 @@ Task<> Workload::WriteAndReadBack(EventList batch, Duration delay) {
 
 // Reads at the earliest instant at which this kind of read must see event.
 Task<> Workload::ReadBack(Server* node, const ModelEvent& event, ReadBackKind kind) {
-  const Acknowledgement& acknowledgement = event.acknowledgements.back();
+  WAYBILL_CHECK(!event.acknowledgements.empty());
+  const Acknowledgement acknowledgement = event.acknowledgements.back();
   Duration read_time = acknowledgement.time + 1us;
   proto::ReadOptions options;
   if (kind == ReadBackKind::kBounded) {
