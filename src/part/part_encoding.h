@@ -30,7 +30,7 @@ struct MergeOutputSize {
   double merge_row_count = 0;   // Of all groups.
 };
 
-PartEncoding ChooseInsertEncoding(uint16_t format_version);
+PartEncoding ChooseInsertEncoding(uint16_t format_version, size_t row_count);
 PartEncoding ChooseMergeEncoding(uint16_t format_version, const MergeOutputSize& size);
 
 }  // namespace waybill

@@ -23,6 +23,13 @@ struct ScanInput {
   std::unique_ptr<RowCursor> cursor;
 };
 
+// Reading the row's size would wait for it, so this fetches that of a usual event.
+void PrefetchRow(RowView row) {
+  constexpr size_t kCacheLineSize = 64;
+  for (size_t line = 0; line < 3; ++line)
+    __builtin_prefetch(row.GetBytes().data() + line * kCacheLineSize);
+}
+
 // Merges with a tree of losers: replacing the smallest row takes one comparison per level.
 class PartScanner {
  public:
@@ -39,6 +46,8 @@ class PartScanner {
       if (input.state == InputState::kFinished) return OkStatus();
       if (input.state == InputState::kReading) {
         const StampedRow& row = input.rows.front();
+        // With hundreds of inputs, a block has left the cache before its next row is due.
+        if (input.rows.size() > 2) PrefetchRow(input.rows[2]);
         const bool is_erased = input.erasures != nullptr && input.erasures->CoversRow(row);
         if (!is_erased && !visitor(row)) return OkStatus();
         input.rows = input.rows.subspan(1);

@@ -30,7 +30,9 @@ class RowChecker {
       const StampedRow& row = rows[index];
       const uint64_t digest = row.ComputeDigest();
       is_ordered &= index == 0 || rows[index - 1] < row;
-      is_in_filters &= filters.shipments.MayContain(row.GetHash());
+      if (index == 0 || rows[index - 1].GetHash() != row.GetHash()) {
+        is_in_filters &= filters.shipments.MayContain(row.GetHash());
+      }
       is_in_filters &= filters.rows.MayContain(digest);
       bounds.IncludeRow(row.GetHash(), row.GetTime());
       day_histogram_.AddRow(row.GetTime());

@@ -9,7 +9,7 @@ std::string EncodePart(const PartIdentity& identity, std::span<const RowView> ro
   WAYBILL_CHECK(order_versions.empty() || order_versions.size() == rows.size());
   size_t row_byte_count = 0;
   for (const RowView row : rows) row_byte_count += row.GetBytes().size();
-  PartBuilder builder(identity, ChooseInsertEncoding(identity.format_version));
+  PartBuilder builder(identity, ChooseInsertEncoding(identity.format_version, rows.size()));
   builder.GetOutput().reserve(row_byte_count + kKiB);
   for (size_t index = 0; index < rows.size(); ++index) {
     builder.AddRow(rows[index],

@@ -85,24 +85,32 @@ RunBatch Format2Encoder::FindRuns(Comparison is_equal) const {
                                          left.number_bits[1] == right.number_bits[1]));
   });
 
-  char* output = location_buffer_.Reserve(kLeadingPaddingSize + rows_.size()) + kLeadingPaddingSize;
-  std::array<std::string_view, RunBatch::kMaxRowCount> values;
-  size_t count = 0;
-  uint64_t shared_mask = 0;
+  char* output =
+      location_buffer_.Reserve(kLeadingPaddingSize + 2 * rows_.size()) + kLeadingPaddingSize;
+  location_keys_.clear();
   runs.VisitRunStarts([&](size_t index) {
-    const ColumnValues& row = GetPendingRow(index);
-    Pattern pattern = MakeWholePattern(row.EncodeLocation(may_include_coordinates, output));
-    if (may_include_coordinates) {
-      if (dictionary_->columns[kLocationColumn].FindPattern(pattern, HashPattern(pattern))) {
-        shared_mask |= uint64_t{1} << index;
-      } else {
-        pattern.prefix = row.EncodeLocation(/*includes_coordinates=*/false, output);
-      }
-    }
-    values[count++] = pattern.prefix;
-    output += pattern.prefix.size();
+    const std::string_view value =
+        GetPendingRow(index).EncodeLocation(may_include_coordinates, output);
+    location_keys_.emplace_back(MakeWholePattern(value));
+    output += value.size();
   });
-  strings_[kLocationColumn].AddBatch(runs, {values.data(), count}, /*should_pack_suffixes=*/false);
+  const PatternTable* const shared =
+      may_include_coordinates ? &dictionary_->columns[kLocationColumn] : nullptr;
+  if (shared != nullptr) shared->PrefetchPatterns(location_keys_);
+  StringColumnEncoder& column = strings_[kLocationColumn];
+  column.AddRuns(runs);
+  uint64_t shared_mask = 0;
+  const PatternKey* next_key = location_keys_.data();
+  runs.VisitRunStarts([&](size_t index) {
+    const PatternKey& key = *next_key++;
+    if (shared == nullptr) return column.AddValue(key);
+    if (const std::optional<size_t> code = shared->FindPattern(key)) {
+      shared_mask |= uint64_t{1} << index;
+      return column.AddSharedCode(*code);
+    }
+    column.AddValue(PatternKey(MakeWholePattern(
+        GetPendingRow(index).EncodeLocation(/*includes_coordinates=*/false, output))));
+  });
 
   const size_t first_pending_index = batch_.size() - pending_row_count_;
   for (size_t index = 0; index < batch_.size(); ++index) {

@@ -52,6 +52,7 @@ class Format2Encoder final : public BlockEncoder {
 
   std::vector<uint64_t> shipment_lengths_;
   ScratchBuffer location_buffer_;
+  std::vector<PatternKey> location_keys_;
   std::string column_;
   std::string block_;
 };

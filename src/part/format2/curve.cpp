@@ -53,9 +53,9 @@ inline uint64_t Curve::PredictOutput(int64_t input) const {
     return LoadValue<int64_t>(inputs_ + index * sizeof(int64_t));
   };
   size_t index = 0;
-  // The outcomes are unpredictable, so this bisects with a mask instead of a branch.
   for (size_t count = knot_count_; count > 1; count -= count / 2) {
-    index += count / 2 & -size_t{get_input(index + count / 2) <= input};
+    const size_t middle = index + count / 2;
+    index = __builtin_unpredictable(get_input(middle) <= input) ? middle : index;
   }
   const auto segment = LoadValue<Segment>(segments_ + index * sizeof(Segment));
   const auto distance = int64_t(uint64_t(input) - uint64_t(get_input(index)));

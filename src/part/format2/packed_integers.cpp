@@ -31,8 +31,11 @@ Packing ChoosePacking(std::span<const uint64_t> values, uint64_t base, size_t ma
   for (const uint64_t value : values) widest_count += (value - base) >> (max_width - 1);
   if (widest_count > max_exception_count) return best;
 
+  // Without a branch for zero, which is as frequent as it is unpredictable.
   std::array<uint32_t, 65> counts_by_width{};
-  for (const uint64_t value : values) ++counts_by_width[std::bit_width(value - base)];
+  for (const uint64_t value : values) {
+    ++counts_by_width[std::bit_width((value - base) | 1) - (value == base ? 1 : 0)];
+  }
   size_t best_bit_count = best.width * values.size();
   size_t exception_count = 0;
   for (size_t width = max_width; width-- > 0;) {

@@ -21,7 +21,7 @@ uint32_t MakeDictionaryId(uint64_t checksum) { return uint32_t(checksum) | 1; }
 class PatternCounter {
  public:
   void AddPattern(const Pattern& pattern, uint64_t shipment_hash) {
-    const size_t index = patterns_.InsertPattern(pattern, HashPattern(pattern));
+    const size_t index = patterns_.InsertPattern(PatternKey(pattern));
     if (index == counts_.size()) counts_.push_back({.last_shipment_hash = ~shipment_hash});
     Count& count = counts_[index];
     count.shipment_count +=
@@ -43,7 +43,7 @@ class PatternCounter {
       const size_t size = kBytesPerPattern + pattern.prefix.size();
       if (byte_count + size > kMaxColumnBytes) continue;
       byte_count += size;
-      output.InsertPattern(pattern, HashPattern(pattern));
+      output.InsertPattern(PatternKey(pattern));
     }
   }
 

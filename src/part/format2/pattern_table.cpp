@@ -14,14 +14,17 @@ constexpr size_t kMinSlotsPerPattern = 4;
 void PatternTable::Clear() {
   // The next block will have about as many patterns.
   slots_.assign(std::bit_ceil(kMinSlotsPerPattern * (GetPatternCount() + 8)), {});
+  entries_.clear();
   offsets_.assign(1, 0);
   suffix_kinds_.clear();
   text_.assign(kLeadingPaddingSize, '\0');
 }
 
-size_t PatternTable::FillSlot(const Pattern& pattern, uint32_t hash, Slot& slot) {
+size_t PatternTable::FillSlot(const PatternKey& key, Slot& slot) {
+  const Pattern& pattern = key.pattern;
   const size_t index = GetPatternCount();
-  slot = {hash, uint32_t(index)};
+  slot = {key.hash, uint32_t(index)};
+  entries_.push_back({key.words, uint32_t(pattern.prefix.size()), pattern.suffix_kind});
   text_.append(pattern.prefix);
   offsets_.push_back(uint32_t(GetText().size()));
   suffix_kinds_.push_back(pattern.suffix_kind);

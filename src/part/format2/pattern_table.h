@@ -3,9 +3,11 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "common/hash.h"
 #include "part/format2/string_suffix.h"
 #include "part/format2/text_words.h"
 
@@ -27,25 +29,44 @@ struct PatternList {
   }
 };
 
-// One hash serves the lookups in the part's table and in the block's. The prefix must have
+// A pattern, prepared for the lookups in the part's table and in the block's. The prefix must have
 // leading padding.
-inline uint32_t HashPattern(const Pattern& pattern) {
-  return uint32_t(HashText(pattern.prefix)) + pattern.suffix_kind;
-}
+struct PatternKey {
+  explicit PatternKey(const Pattern& source)
+      : pattern(source),
+        words(source.prefix),
+        hash(uint32_t(source.prefix.size() <= TextWords::kMaxCoveredSize
+                          ? words.ComputeHash()
+                          : ComputeChecksum(source.prefix)) +
+             source.suffix_kind) {}
+
+  Pattern pattern;
+  TextWords words;
+  uint32_t hash;
+};
 
 // Numbers distinct patterns from 0, in the order of their insertion. It copies them.
 class PatternTable {
  public:
   PatternTable() { Clear(); }
 
-  std::optional<size_t> FindPattern(const Pattern& pattern, uint32_t hash) const {
-    const Slot& slot = slots_[FindSlot(pattern, hash)];
+  std::optional<size_t> FindPattern(const PatternKey& key) const {
+    const Slot& slot = slots_[FindSlot(key)];
     return slot.IsEmpty() ? std::nullopt : std::optional<size_t>(slot.index);
   }
+  // The table of a part exceeds the processor's first cache. This overlaps the misses of keys.
+  void PrefetchPatterns(std::span<const PatternKey> keys) const {
+    const size_t mask = slots_.size() - 1;
+    for (const PatternKey& key : keys) __builtin_prefetch(&slots_[key.hash & mask]);
+    for (const PatternKey& key : keys) {
+      const size_t index = std::min<size_t>(slots_[key.hash & mask].index, entries_.size());
+      __builtin_prefetch(entries_.data() + index);
+    }
+  }
   // Returns the index of pattern, after inserting it if it is new.
-  size_t InsertPattern(const Pattern& pattern, uint32_t hash) {
-    Slot& slot = slots_[FindSlot(pattern, hash)];
-    return slot.IsEmpty() ? FillSlot(pattern, hash, slot) : slot.index;
+  size_t InsertPattern(const PatternKey& key) {
+    Slot& slot = slots_[FindSlot(key)];
+    return slot.IsEmpty() ? FillSlot(key, slot) : slot.index;
   }
   void Clear();
 
@@ -67,23 +88,33 @@ class PatternTable {
     bool IsEmpty() const { return index == UINT32_MAX; }
   };
 
-  bool HasPattern(size_t index, const Pattern& pattern) const {
-    const Pattern stored = GetList().GetPattern(index);
-    return stored.suffix_kind == pattern.suffix_kind &&
-           AreTextsEqual(stored.prefix, pattern.prefix);
+  // Decides a comparison with a short pattern in one cache line.
+  struct Entry {
+    TextWords words;
+    uint32_t size = 0;
+    SuffixKind suffix_kind = kAbsentValue;
+  };
+
+  bool HasPattern(size_t index, const PatternKey& key) const {
+    const Entry& entry = entries_[index];
+    const std::string_view prefix = key.pattern.prefix;
+    return entry.words == key.words && entry.size == prefix.size() &&
+           entry.suffix_kind == key.pattern.suffix_kind &&
+           (entry.size <= TextWords::kMaxCoveredSize ||
+            GetList().GetPattern(index).prefix == prefix);
   }
-  size_t FindSlot(const Pattern& pattern, uint32_t hash) const {
+  [[gnu::always_inline]] size_t FindSlot(const PatternKey& key) const {
     const size_t mask = slots_.size() - 1;
-    for (size_t slot_index = hash & mask;; slot_index = (slot_index + 1) & mask) {
+    for (size_t slot_index = key.hash & mask;; slot_index = (slot_index + 1) & mask) {
       const Slot& slot = slots_[slot_index];
-      if (slot.IsEmpty() || (slot.hash == hash && HasPattern(slot.index, pattern))) {
+      if (slot.IsEmpty() || (slot.hash == key.hash && HasPattern(slot.index, key)))
         return slot_index;
-      }
     }
   }
-  size_t FillSlot(const Pattern& pattern, uint32_t hash, Slot& slot);
+  size_t FillSlot(const PatternKey& key, Slot& slot);
 
   std::vector<Slot> slots_;
+  std::vector<Entry> entries_;
   std::vector<uint32_t> offsets_;
   std::vector<uint8_t> suffix_kinds_;
   std::string text_;

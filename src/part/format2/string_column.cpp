@@ -63,18 +63,10 @@ void StringColumnEncoder::AddSuffixes(std::span<const Pattern> patterns,
 }
 
 [[gnu::flatten]] void StringColumnEncoder::AddCodes(std::span<const Pattern> patterns) {
-  std::array<uint32_t, RunBatch::kMaxRowCount> hashes;
-  std::ranges::transform(patterns, hashes.begin(), HashPattern);
-  codes_.resize(codes_.size() + patterns.size());
-  const std::span codes = std::span(codes_).last(patterns.size());
-  const size_t shared_count = shared_patterns_ == nullptr ? 0 : shared_patterns_->GetPatternCount();
-  for (size_t index = 0; index < patterns.size(); ++index) {
-    const auto code = shared_count == 0
-                          ? std::nullopt
-                          : shared_patterns_->FindPattern(patterns[index], hashes[index]);
-    codes[index] =
-        code ? *code : shared_count + local_patterns_.InsertPattern(patterns[index], hashes[index]);
-  }
+  keys_.clear();
+  for (const Pattern& pattern : patterns) keys_.emplace_back(pattern);
+  if (shared_patterns_ != nullptr) shared_patterns_->PrefetchPatterns(keys_);
+  for (const PatternKey& key : keys_) AddValue(key);
 }
 
 void StringColumnEncoder::FinishColumn(Compression compression, std::string& output) {

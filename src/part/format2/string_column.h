@@ -35,6 +35,17 @@ class StringColumnEncoder {
   void AddBatch(RunBatch batch, std::span<const std::string_view> values,
                 bool should_pack_suffixes);
 
+  // Instead of AddBatch, for a column without suffixes: AddRuns, and then one of the other two for
+  // each run that starts in batch.
+  void AddRuns(RunBatch batch) { runs_.AddBatch(batch); }
+  void AddSharedCode(size_t code) { codes_.push_back(code); }
+  void AddValue(const PatternKey& key) {
+    const size_t shared_count =
+        shared_patterns_ == nullptr ? 0 : shared_patterns_->GetPatternCount();
+    const auto code = shared_count == 0 ? std::nullopt : shared_patterns_->FindPattern(key);
+    codes_.push_back(code ? *code : shared_count + local_patterns_.InsertPattern(key));
+  }
+
   std::span<const uint64_t> ListRunLengths() { return runs_.ListLengths(); }
   size_t GetTextSize() const { return local_patterns_.GetText().size(); }
   size_t GetSuffixByteCount() const { return suffix_writer_.GetByteCount(); }
@@ -49,6 +60,7 @@ class StringColumnEncoder {
 
   const PatternTable* shared_patterns_ = nullptr;
   PatternTable local_patterns_;
+  std::vector<PatternKey> keys_;  // Of the current batch.
   RunEncoder runs_;
   std::vector<uint64_t> codes_;
   std::vector<uint64_t> checkpoints_;

@@ -7,7 +7,6 @@
 #include <string_view>
 
 #include "common/bytes.h"
-#include "common/hash.h"
 
 namespace waybill {
 
@@ -56,16 +55,10 @@ class TextWords {
   std::array<uint64_t, 4> words_{};
 };
 
-// The arguments of both functions are as for TextWords.
-
+// The arguments are as for TextWords.
 inline bool AreTextsEqual(std::string_view left, std::string_view right) {
   const bool may_be_equal = (TextWords(left) == TextWords(right)) && left.size() == right.size();
   return may_be_equal && (left.size() <= TextWords::kMaxCoveredSize || left == right);
-}
-
-inline uint64_t HashText(std::string_view text) {
-  return text.size() <= TextWords::kMaxCoveredSize ? TextWords(text).ComputeHash()
-                                                   : ComputeChecksum(text);
 }
 
 }  // namespace waybill
