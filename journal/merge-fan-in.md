@@ -67,3 +67,11 @@ A row reaches a full-size part after 450 to 490 bytes of writes. The later level
 narrow the slices, so that a lookup probes fewer parts. In all a row costs 650 to 680 bytes on each
 replica, ten times its final size: 7 MB/s for a node, and 1 GB/s for 144 nodes on one disk. With a
 first merge every second it was about 150 bytes more.
+
+## Sixteen for the first two tiers
+
+A tier costs about 0.7 us for each row, with its check. The objections to sixteen concern parts that span hours: a
+timeline reads more of them, and their merges are large. Parts of 4,096 to a million rows span at most 100 s of a busy
+shard, so they now have twice the fan-in. By calculation, a row then passes parts of 42,000, 670,000, 10.7 million and
+86 million rows, where it passed 42,000, 336,000, 2.7, 21 and 172 million: one tier less before the day ends, or 0.3 cores at
+48 x 3. A lookup tests up to 16 more filters.

@@ -12,11 +12,23 @@ constexpr size_t kMaxTinyInsertParts = 160;
 // Slicing rarely cuts an output below this fraction of the target size.
 constexpr uint64_t kSmallPartDivisor = 8;
 
-// Merging fan_in parts of one tier gives a part of the next.
-int GetTier(uint64_t row_count, size_t fan_in) {
-  int tier = 0;
-  for (; row_count >= fan_in; row_count /= fan_in) ++tier;
+// The parts with these row counts hold seconds or minutes of a busy shard, so a shipment is rarely
+// in two of them. Twice the fan-in there saves each row one rewrite (journal/merge-fan-in.md).
+constexpr Range<uint64_t> kWideMergeRowCounts{1 << 12, (1 << 20) - 1};
+
+size_t GetFanIn(uint64_t row_count, const MergePolicy& policy) {
+  return kWideMergeRowCounts.Contains(row_count) ? 2 * policy.fan_in : policy.fan_in;
+}
+
+// The lowest row count of the tier. A merge of one tier's parts gives a part of the next.
+uint64_t GetTier(uint64_t row_count, const MergePolicy& policy) {
+  uint64_t tier = 1;
+  while (row_count / GetFanIn(tier, policy) >= tier) tier *= GetFanIn(tier, policy);
   return tier;
+}
+
+size_t GetFanIn(const PartIndex::PartList& group, const MergePolicy& policy) {
+  return GetFanIn(GetTier(group.front()->entry.part.row_count, policy), policy);
 }
 
 bool IsIdle(const PartIndex::Day& day, const MergePolicy& policy, TimePoint now) {
@@ -29,7 +41,7 @@ std::vector<PartIndex::PartList> GroupParts(const PartIndex::PartList& parts,
                                             const MergePolicy& policy) {
   std::vector<PartIndex::PartList> groups;
   // Within a tier, a range precedes those that it contains.
-  std::vector<std::pair<std::tuple<int, uint64_t, uint64_t>, const LivePart*>> sorted_parts;
+  std::vector<std::pair<std::tuple<uint64_t, uint64_t, uint64_t>, const LivePart*>> sorted_parts;
   for (const LivePart* part : parts) {
     const ManifestEntry& entry = part->entry;
     // Slicing cannot divide one shipment, so the parts of a huge one stop growing here.
@@ -38,7 +50,7 @@ std::vector<PartIndex::PartList> GroupParts(const PartIndex::PartList& parts,
     if (!entry.IsWhollyVisible()) {
       groups.push_back({part});
     } else if (!is_oversized) {
-      sorted_parts.emplace_back(std::tuple(GetTier(entry.part.row_count, policy.fan_in),
+      sorted_parts.emplace_back(std::tuple(GetTier(entry.part.row_count, policy),
                                            entry.visible_range.first, ~entry.visible_range.last),
                                 part);
     }
@@ -48,7 +60,7 @@ std::vector<PartIndex::PartList> GroupParts(const PartIndex::PartList& parts,
   // The indexes of this tier's groups whose ranges contain the current part's, widest first.
   std::vector<size_t> enclosing_groups;
   const auto get_range = [&](size_t index) { return groups[index].front()->entry.visible_range; };
-  int current_tier = 0;
+  uint64_t current_tier = 0;
   for (const auto& [key, part] : sorted_parts) {
     const HashRange range = part->entry.visible_range;
     if (std::exchange(current_tier, std::get<0>(key)) != std::get<0>(key)) enclosing_groups.clear();
@@ -68,7 +80,8 @@ std::vector<PartIndex::PartList> GroupParts(const PartIndex::PartList& parts,
 }
 
 bool IsDue(const PartIndex::PartList& group, bool is_idle, const MergePolicy& policy) {
-  return group.size() >= (is_idle ? 2 : policy.fan_in) || !group.front()->entry.IsWhollyVisible();
+  return group.size() >= (is_idle ? 2 : GetFanIn(group, policy)) ||
+         !group.front()->entry.IsWhollyVisible();
 }
 
 // A greater value predicts a later merge.
@@ -84,14 +97,14 @@ struct Stability {
 Stability EstimateStability(const PartIndex::PartList& group, bool is_idle,
                             const MergePolicy& policy) {
   const uint64_t byte_count = SumPartBytes(group);
+  const size_t fan_in = GetFanIn(group, policy);
   // Of the merges that are due, the smallest runs first.
   if (IsDue(group, is_idle, policy)) {
-    return {Stability::Level::kDue,
-            byte_count * std::min(group.size(), policy.fan_in) / group.size()};
+    return {Stability::Level::kDue, byte_count * std::min(group.size(), fan_in) / group.size()};
   }
   // The bytes that the group has yet to receive. A single part also survives an idle merge.
   return {group.size() == 1 ? Stability::Level::kSinglePart : Stability::Level::kIncompleteGroup,
-          byte_count * (policy.fan_in - group.size()) / group.size()};
+          byte_count * (fan_in - group.size()) / group.size()};
 }
 
 }  // namespace
@@ -235,7 +248,9 @@ std::vector<PartIndex::PartList> MergePlanner::ListTierMerges(
   });
   std::vector<PartIndex::PartList> groups = GroupParts(parts, policy_);
   std::erase_if(groups, [&](const auto& group) { return !IsDue(group, is_idle, policy_); });
-  for (PartIndex::PartList& group : groups) group.resize(std::min(group.size(), policy_.fan_in));
+  for (PartIndex::PartList& group : groups) {
+    group.resize(std::min(group.size(), GetFanIn(group, policy_)));
+  }
   return groups;
 }
 

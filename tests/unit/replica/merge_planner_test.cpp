@@ -143,6 +143,16 @@ TEST_F(MergePlannerTest, StartsASecondInsertMergeOnlyForABacklog) {
   EXPECT_THAT(PlanMerge(MergeClass::kInsert), SizeIs(3));
 }
 
+TEST_F(MergePlannerTest, MergesTwiceAsManyOfTheFirstOutputsOfABusyShard) {
+  for (const uint64_t row_count : {42'000, 670'000})
+    AddParts(2 * policy_.fan_in - 1, {.row_count = row_count});
+  EXPECT_THAT(PlanMerge(MergeClass::kSmall), IsEmpty());
+  AddParts(2, {.row_count = 42'000});
+  EXPECT_THAT(PlanMerge(MergeClass::kSmall), SizeIs(2 * policy_.fan_in));
+  AddParts(policy_.fan_in + 1, {.row_count = 3'000'000, .byte_count = policy_.target_part_bytes});
+  EXPECT_THAT(PlanMerge(MergeClass::kLarge), SizeIs(policy_.fan_in));
+}
+
 TEST_F(MergePlannerTest, KeepsDaysSlicesAndTiersApart) {
   const size_t count = policy_.fan_in - 1;
   AddParts(count, {});
