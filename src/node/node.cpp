@@ -316,6 +316,9 @@ class Node::Implementation {
                                  options_.data_directory, node_id_, incarnation_, guard});
     queries_.SetLookupObserver(
         [this](Duration latency) { context_->transfers->GetPacer().RecordLookup(latency); });
+    if (options_.max_busy_query_call_count == 0) {
+      queries_.SetQueryThreadCount(options_.query_thread_count);
+    }
     queries_.SetSlowDiskCheck([this] { return context_->slowness->HasSlowDisk(); });
     link_monitor_.emplace(runtime_.clock, rpc_, topology_, topology_changed_, node_id_,
                           *context_->slowness);

@@ -36,6 +36,8 @@ struct NodeOptions {
   // dozens of nodes share processors, that halves the lookup p99 beside dashboards. It is off
   // because it triples the time of a query (journal/crowded-hosts.md).
   size_t max_busy_query_call_count = 0;
+  // The threads that one aggregate may use, unless max_busy_query_call_count is set.
+  size_t query_thread_count = 1;
   ProbeOptions probe;
   PartStoreOptions store;
   ReplicaOptions replica;

@@ -27,7 +27,12 @@ std::span<const uint64_t> SelectHashes(std::span<const uint64_t> hashes, HashRan
 // reads whole blocks ahead, since a disk serves one large read faster than many small ones.
 class BlockLoader final : public BlockBytes {
  public:
-  explicit BlockLoader(const PageSource& source) : source_(source), prefetcher_(source) {}
+  BlockLoader(const PageSource& source, bool should_bypass_page_cache)
+      : source_(source),
+        direct_source_(should_bypass_page_cache && !source.IsInMemory()
+                           ? source.MakeUncachedCopy(OpenMode::kReadDirect)
+                           : nullptr),
+        prefetcher_(direct_source_ ? *direct_source_ : source) {}
 
   // block must outlive its use. A read ends at read_end_offset at most.
   Status StartBlock(const IndexEntry& block, uint64_t read_end_offset) {
@@ -51,8 +56,9 @@ class BlockLoader final : public BlockBytes {
  private:
   StatusOr<std::string_view> ReadFirstPrefix(const PageReference& prefix,
                                              uint64_t read_end_offset) {
-    if (source_.IsInMemory() ||
-        (block_->page.size - prefix.size >= kMinSkippedBytes && !prefetcher_.HasPage(prefix))) {
+    const bool should_try_cache =
+        direct_source_ != nullptr || block_->page.size - prefix.size >= kMinSkippedBytes;
+    if (source_.IsInMemory() || (should_try_cache && !prefetcher_.HasPage(prefix))) {
       auto bytes = source_.ReadBlock(prefix, ReadMode::kCachedOnly, buffers_[0]);
       if (!IsWouldBlock(bytes.status())) return bytes;
     }
@@ -60,6 +66,7 @@ class BlockLoader final : public BlockBytes {
   }
 
   const PageSource& source_;
+  const std::unique_ptr<PageSource> direct_source_;
   BlockPrefetcher prefetcher_;
   std::array<ScratchBuffer, kBlockPrefixCount + 2> buffers_;  // For the first read, then by prefix.
   const IndexEntry* block_ = nullptr;
@@ -84,7 +91,7 @@ class BlockScanner final : public ColumnScanner {
     if (!reader_) {
       const PartInfo& info = part_.GetInfo();
       if (!ShouldRead({info.hash_range, info.time_range, info.row_count}, visitor)) return false;
-      reader_.emplace(part_, ranges_.hash_range);
+      reader_.emplace(part_, ranges_);
       if (reader_->uncached_source) cost_ += kOpenFileCost;
     }
     if (next_block_index_ == blocks_.size()) {
@@ -103,18 +110,19 @@ class BlockScanner final : public ColumnScanner {
 
  private:
   struct Reader {
-    Reader(const Part& part, HashRange hash_range)
+    Reader(const Part& part, const ScanRanges& ranges)
         : uncached_source(part.GetMemoryBytes().empty()
                               ? part.GetPageSource().MakeUncachedCopy(OpenMode::kRead)
                               : nullptr),
           source(uncached_source ? *uncached_source : part.GetPageSource()),
-          sections(source, hash_range),
+          sections(source, ranges.hash_range),
+          loader(source, ranges.should_bypass_page_cache),
           columns(CreateColumns(source.GetFormatVersion())) {}
 
     std::unique_ptr<PageSource> uncached_source;
     const PageSource& source;
     SectionCursor sections;
-    BlockLoader loader{source};
+    BlockLoader loader;
     BlockReader block_reader{source};
     std::unique_ptr<BlockColumns> columns;
     RowSelection rows;

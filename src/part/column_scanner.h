@@ -17,6 +17,8 @@ struct ScanRanges {
   std::span<const uint64_t> hashes;
   PartErasures erasures;             // The rows that they cover are not selected,
   bool selects_erased_rows = false;  // or only those are.
+  // A block that is not in the page cache is read without entering it.
+  bool should_bypass_page_cache = false;
 };
 
 class ColumnVisitor {

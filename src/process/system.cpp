@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/file.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -162,6 +163,13 @@ const std::atomic<bool>& InstallStopFlag() {
     if (!is_under_nohup) sigaction(signal_number, &action, nullptr);
   }
   return is_stop_requested;
+}
+
+size_t CountProcessors() {
+  cpu_set_t processors;
+  if (sched_getaffinity(0, sizeof processors, &processors) != 0)
+    return sysconf(_SC_NPROCESSORS_ONLN);
+  return CPU_COUNT(&processors);
 }
 
 uint64_t GetMemoryLimitBytes() {

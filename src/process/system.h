@@ -62,5 +62,7 @@ const std::atomic<bool>& InstallStopFlag();
 
 // The machine's memory, or the lower limit of a cgroup of this process.
 uint64_t GetMemoryLimitBytes();
+// Those on which this process may run.
+size_t CountProcessors();
 
 }  // namespace waybill

@@ -7,13 +7,23 @@ namespace {
 constexpr uint64_t kSliceCost = 32'768;
 constexpr uint64_t kAdvanceCost = 16;
 constexpr Duration kMaxSliceDuration = 20ms;
+// A larger scan would evict the pages of lookups, and probably its own before it is repeated.
+constexpr uint64_t kMaxCachedScanBytes = 1024 * kMiB;
 
 }  // namespace
+
+QueryExecution::QueryExecution(QueryInput input) : input_(std::move(input)) {
+  uint64_t byte_count = 0;
+  for (const VisiblePart& part : input_.parts) byte_count += part.part->GetInfo().byte_count;
+  input_.should_bypass_page_cache |=
+      byte_count > kMaxCachedScanBytes && input_.shipment_hashes.empty();
+}
 
 void QueryExecution::StartScan(const VisiblePart& part, ScanRanges ranges, ColumnVisitor& visitor) {
   ranges.hash_range = ranges.hash_range.Intersect(input_.hash_range).Intersect(part.visible_range);
   ranges.time_range = ranges.time_range.Intersect(input_.time_range);
   ranges.erasures = part.erasures;
+  ranges.should_bypass_page_cache = input_.should_bypass_page_cache;
   scanner_ = ColumnScanner::Create(*part.part, ranges);
   visitor_ = &visitor;
   scanned_part_ = part.part->GetInfo().id;

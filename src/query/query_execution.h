@@ -18,6 +18,7 @@ struct QueryInput {
   RowFilter filter;
   std::vector<uint64_t> shipment_hashes;  // As ScanRanges::hashes.
   LogIndex manifest_version = 0;          // Of parts.
+  bool should_bypass_page_cache = false;  // Also set if parts is large.
 };
 
 // A query on one replica: a sequence of column scans, which can pause after any few thousand rows.
@@ -30,11 +31,17 @@ class QueryExecution {
   // it also returns after the block in which its time ends, whatever the values cost.
   StatusOr<bool> RunSlice(const Clock* clock = nullptr);
   virtual size_t GetMemoryBytes() const = 0;
+  // Returns at most max_count executions that share this one's scans, or none. They run
+  // concurrently, and this one only after they have all finished.
+  virtual std::vector<std::shared_ptr<QueryExecution>> MakeWorkers(size_t /*max_count*/) {
+    return {};
+  }
+  void CopyFailedPart(const QueryExecution& worker) { failed_part_ = worker.failed_part_; }
   // The part whose read made RunSlice fail, if one did.
   const std::optional<PartId>& GetFailedPart() const { return failed_part_; }
 
  protected:
-  explicit QueryExecution(QueryInput input) : input_(std::move(input)) {}
+  explicit QueryExecution(QueryInput input);
 
   // Called whenever no scan is in progress. Returns false if the query has finished.
   virtual StatusOr<bool> Advance() = 0;

@@ -27,9 +27,12 @@ inline constexpr std::chrono::milliseconds kMaxQueryTimeout = 300s;
 
 // A node has these twice: for the queries of its clients, and for those on its replicas.
 inline constexpr size_t kMaxRunningQueryCount = 16;
-// The shards that one query reads at a time. It bounds the answers in memory and the occupied
-// cores.
+// One query reads this many shards of a node at a time. In all it reads as many as can answer
+// within kMaxPendingReplyBytes, and at least this many.
 inline constexpr size_t kMaxQueryCallCount = 16;
+inline constexpr size_t kMaxPendingReplyBytes = 96 * kMiB;
+// It leaves half of the background lane to merges and transfers.
+inline constexpr size_t kMaxQueryThreadCount = 8;
 inline constexpr size_t kQueryMemoryBytes = 48 * kMiB;
 
 }  // namespace waybill

@@ -9,6 +9,7 @@
 #include "manifest/quorum.h"
 #include "query/query_job.h"
 #include "runtime/slow_reads.h"
+#include "runtime/task_group.h"
 
 namespace waybill {
 namespace {
@@ -63,7 +64,9 @@ Task<> QueryScheduler::ExecuteSlice(std::shared_ptr<Slice> slice,
 void QueryScheduler::SkipQueuedSlices() {
   for (const Slot* const slot : slots_) {
     if (!slot->should_leave_slow_reads_ || slot->run_time_ >= slot->stall_timeout_) continue;
-    if (const std::shared_ptr<Slice> slice = slot->slice_.lock()) slice->is_skipped = true;
+    for (const std::weak_ptr<Slice>& weak_slice : slot->slices_) {
+      if (const std::shared_ptr<Slice> slice = weak_slice.lock()) slice->is_skipped = true;
+    }
   }
 }
 
@@ -100,7 +103,8 @@ Task<StatusOr<bool>> QueryScheduler::Slot::RunSlice(std::shared_ptr<QueryExecuti
   Clock& clock = scheduler_.runtime_.clock;
   const TimePoint submission_time = clock.GetTime();
   const auto slice = std::make_shared<Slice>();
-  slice_ = slice;
+  std::erase_if(slices_, [](const std::weak_ptr<Slice>& other) { return other.expired(); });
+  slices_.push_back(slice);
   scheduler_.tasks_.Spawn(scheduler_.ExecuteSlice(slice, std::move(execution)));
   while (stall_timeout_ > 0s && !slice->result.IsReady()) {
     // Waiting behind slices that end is load, which another replica is likely to have too.
@@ -131,8 +135,33 @@ bool QueryScheduler::Slot::IsLimitedBySlowReads() const {
 }
 
 Task<Status> QueryScheduler::Slot::RunQuery(std::shared_ptr<QueryExecution> execution) {
+  size_t spare_count = scheduler_.thread_count_;
+  for (const Slot* const slot : scheduler_.slots_) {
+    if (slot != this) spare_count -= std::min(spare_count, slot->thread_count_);
+  }
+  TaskGroup tasks;
+  const auto workers = execution->MakeWorkers(spare_count);
+  thread_count_ = std::max<size_t>(workers.size(), 1);
+  for (const auto& worker : workers) tasks.Spawn(RunSlices(worker, *execution));
+  co_await tasks.WaitForAll();
+  thread_count_ = 1;
+  co_await RunSlices(execution, *execution);
+  co_return error_;
+}
+
+Task<> QueryScheduler::Slot::RunSlices(std::shared_ptr<QueryExecution> execution,
+                                       QueryExecution& query) {
+  const Status status = co_await RunSlicesUntilError(execution);
+  if (status.ok() || !error_.ok()) co_return;
+  error_ = status;
+  // A stalled slice may still be running.
+  if (!IsStallError(status)) query.CopyFailedPart(*execution);
+}
+
+Task<Status> QueryScheduler::Slot::RunSlicesUntilError(std::shared_ptr<QueryExecution> execution) {
   Runtime& runtime = scheduler_.runtime_;
-  while (runtime.clock.GetTime() < deadline_) {
+  for (size_t byte_count = 0; runtime.clock.GetTime() < deadline_;) {
+    CO_RETURN_IF_ERROR(error_);
     CO_ASSIGN_OR_RETURN(const bool has_more, co_await RunSlice(execution));
     if (!has_more) co_return OkStatus();
     if (IsLimitedBySlowReads()) {
@@ -140,7 +169,9 @@ Task<Status> QueryScheduler::Slot::RunQuery(std::shared_ptr<QueryExecution> exec
       scheduler_.SkipQueuedSlices();
       co_return MakeSlowReadError();
     }
-    if (!memory_.TryGrow(scheduler_.memory_budget_, execution->GetMemoryBytes())) {
+    memory_byte_count_ -= std::exchange(byte_count, execution->GetMemoryBytes());
+    memory_byte_count_ += byte_count;
+    if (!memory_.TryGrow(scheduler_.memory_budget_, memory_byte_count_)) {
       ++scheduler_.memory_refusal_count_;
       co_return MakeQueryMemoryError();
     }

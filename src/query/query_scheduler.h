@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <vector>
 
 #include "common/budget.h"
 #include "metrics/metric_set.h"
@@ -22,7 +23,8 @@ bool IsSlowReadError(const Status& status);
 Status MakeQueryTimeoutError(Duration timeout);
 
 // Admits the queries on a node's replicas, and interleaves their slices on Lane::kBackground. Each
-// query has one job at a time, so a short query waits for slices, not for whole queries.
+// query has one job at a time, or one for each spare thread, so a short query waits for slices, not
+// for whole queries.
 class QueryScheduler {
   struct Slice;
 
@@ -41,6 +43,9 @@ class QueryScheduler {
    private:
     friend class QueryScheduler;
 
+    // Sets error_ if it fails, and stops once that is set.
+    Task<> RunSlices(std::shared_ptr<QueryExecution> execution, QueryExecution& query);
+    Task<Status> RunSlicesUntilError(std::shared_ptr<QueryExecution> execution);
     Task<StatusOr<bool>> RunSlice(std::shared_ptr<QueryExecution> execution);
     // Whether the query should leave this replica, although each of its slices ends in time.
     bool IsLimitedBySlowReads() const;
@@ -54,10 +59,16 @@ class QueryScheduler {
     Duration run_time_{};        // Of its slices.
     Duration slow_read_time_{};  // Within run_time_.
     Reservation memory_;
-    std::weak_ptr<Slice> slice_;  // The queued or running one.
+    size_t memory_byte_count_ = 0;  // Of its executions.
+    size_t thread_count_ = 1;
+    Status error_;
+    std::vector<std::weak_ptr<Slice>> slices_;  // The queued or running ones.
   };
 
   explicit QueryScheduler(Runtime& runtime) : runtime_(runtime) {}
+
+  // A query gets further threads while the running ones have fewer than count in all.
+  void SetThreadCount(size_t count) { thread_count_ = count; }
 
   // The slot must not outlive the scheduler. The requests for several shards of one client's query
   // count as one query.
@@ -77,6 +88,7 @@ class QueryScheduler {
   Runtime& runtime_;
   Budget memory_budget_{kQueryMemoryBytes};
   std::list<Slot*> slots_;
+  size_t thread_count_ = 1;
   uint64_t admitted_count_ = 0;
   uint64_t slot_refusal_count_ = 0;
   uint64_t memory_refusal_count_ = 0;

@@ -305,8 +305,8 @@ Task<StatusOr<proto::AggregateResponse>> QueryService::HandleAggregate(
   if (request.filter().has_latest()) {
     co_return co_await RunLatestQuery<LatestAggregateExecution>(request, {}, std::move(table));
   }
-  CO_ASSIGN_OR_RETURN(const auto execution,
-                      co_await RunQuery<AggregateExecution>(request, {}, std::move(table)));
+  CO_ASSIGN_OR_RETURN(const auto execution, co_await RunQuery<AggregateExecution>(
+                                                request, {}, std::move(table), request));
   co_return execution->TakeResponse();
 }
 

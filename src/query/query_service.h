@@ -35,6 +35,8 @@ class QueryService {
     lookup_observer_ = std::move(observer);
   }
 
+  void SetQueryThreadCount(size_t count) { scheduler_.SetThreadCount(count); }
+
   // While has_slow_disk returns true, a query with a stall timeout is left to the other replicas.
   void SetSlowDiskCheck(std::function<bool()> has_slow_disk) {
     has_slow_disk_ = std::move(has_slow_disk);

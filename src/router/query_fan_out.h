@@ -57,6 +57,9 @@ class QueryRouter::FanOut {
   // The next replies are refused unless they fit in the node's budget beside the combined result.
   void SetResultSize(size_t byte_count) { result_byte_count_ = byte_count; }
 
+  // No later reply is larger, so more calls may run at a time. 0: the size is unknown.
+  void SetMaxReplySize(size_t byte_count) { max_reply_byte_count_ = byte_count; }
+
   // Queues a call for each shard within call.hash_range that can hold a row of the query.
   void AddCalls(const RangeCall& call) {
     for (const HashRange range : PartitionHashRange(*router_.topology_, call.hash_range)) {
@@ -76,7 +79,7 @@ class QueryRouter::FanOut {
         co_return std::nullopt;
       }
       if (clock_.GetTime() >= deadline_) co_return MakeQueryTimeoutError(timeout_);
-      if (!queued_calls_.empty() && pending_calls_.size() + replies_.size() < max_call_count_) {
+      if (!queued_calls_.empty() && pending_calls_.size() + replies_.size() < GetMaxCallCount()) {
         calls_.Spawn(RunNextCall());
       } else if (replies_.empty()) {
         co_await call_finished_.WaitUntil(clock_, deadline_);
@@ -99,6 +102,12 @@ class QueryRouter::FanOut {
     HashRange hash_range;
     bool has_overlapped = false;  // With another call of this query.
   };
+
+  size_t GetMaxCallCount() const {
+    const size_t count =
+        max_reply_byte_count_ == 0 ? 0 : kMaxPendingReplyBytes / max_reply_byte_count_;
+    return std::min(max_call_count_, std::max(count, kMaxQueryCallCount));
+  }
 
   Task<StatusOr<Response>> CallShard(const RangeCall& call, uint64_t call_id) {
     // The margin lets the deadline here pass first, since only its error advises the client.
@@ -189,6 +198,7 @@ class QueryRouter::FanOut {
   std::deque<RangeCall> queued_calls_;
   std::list<PendingCall> pending_calls_;
   std::deque<Reply> replies_;
+  size_t max_reply_byte_count_ = 0;
   size_t reply_byte_count_ = 0;
   size_t result_byte_count_ = 0;
   bool has_stall_timeouts_ = true;

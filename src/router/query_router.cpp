@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "event/event_limits.h"
 #include "query/group_table.h"
 #include "query/query_job.h"
 #include "router/query_fan_out.h"
@@ -9,6 +10,12 @@
 
 namespace waybill {
 namespace {
+
+// Release 3 ignores it, and may answer with all groups.
+constexpr Feature kGroupLimitFeature{"max_group_bytes", 4};
+// A table of a few groups takes about 100 KiB.
+constexpr size_t kMinGroupLimitBytes = 256 * kKiB;
+constexpr size_t kMaxGroupLimitBytes = 2 * kMiB;
 
 // Rows are spread over the shards at random, so the mean and three standard deviations mostly fill
 // a page in one round. The extra row shows whether more remain.
@@ -45,9 +52,21 @@ Task<StatusOr<std::string>> QueryRouter::ComputeAggregates(proto::AggregateReque
   FanOut fan_out(*this, kAggregateMethod, request, timeout, runtime_.random());
   CO_RETURN_IF_ERROR(fan_out.AdmitQuery());
   fan_out.AddCalls({});
+  // Most queries have few groups. With a limit on them, all shards can run at once.
+  if (topology_->HasFeature(kGroupLimitFeature) && !request.filter().has_latest()) {
+    const size_t share = kMaxPendingReplyBytes / std::max<size_t>(fan_out.GetQueuedCallCount(), 1);
+    request.set_max_group_bytes(std::clamp(share, kMinGroupLimitBytes, kMaxGroupLimitBytes));
+    fan_out.SetMaxReplySize(request.max_group_bytes());
+  }
   while (true) {
     CO_ASSIGN_OR_RETURN(auto reply, co_await fan_out.WaitForReply());
     if (!reply) break;
+    if (reply->response.has_exceeded_limit()) {
+      request.clear_max_group_bytes();
+      fan_out.SetMaxReplySize(0);
+      fan_out.AddCalls(reply->call);
+      continue;
+    }
     std::string& groups = *reply->response.mutable_groups();
     CO_RETURN_IF_ERROR(co_await RunQueryJob(
         runtime_.workers, Lane::kCompute,
@@ -80,6 +99,8 @@ Task<StatusOr<std::shared_ptr<const RowPage>>> QueryRouter::ReadPage(proto::Scan
     byte_share = std::min(byte_share, page_byte_count);
     request.set_max_row_count(uint32_t(row_share));
     request.set_max_byte_count(uint32_t(byte_share));
+    // A reply has at least one row.
+    fan_out.SetMaxReplySize(byte_share + kMaxEventSize);
     const bool has_full_shares = row_share > page_row_count && byte_share == page_byte_count;
     std::vector<std::pair<RangeCall, ScanKey>> unfinished_calls;  // With their last keys.
     while (true) {
@@ -151,8 +172,7 @@ StatusOr<Reservation> QueryRouter::ReserveMemory(size_t byte_count) {
 }
 
 size_t QueryRouter::ComputeMaxCallCount() const {
-  return max_busy_call_count_ != 0 && writer_.HasRecentWrites() ? max_busy_call_count_
-                                                                : kMaxQueryCallCount;
+  return max_busy_call_count_ != 0 && writer_.HasRecentWrites() ? max_busy_call_count_ : SIZE_MAX;
 }
 
 // A lost cancellation costs only time: the replica stops at the query's deadline.

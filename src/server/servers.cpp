@@ -19,6 +19,7 @@
 #include "node/descriptor_limit.h"
 #include "process/huge_pages.h"
 #include "process/system.h"
+#include "query/query_limits.h"
 #include "runtime/event_loop.h"
 #include "runtime/tls_runtime.h"
 #include "server/etcd_launcher/etcd_monitor.h"
@@ -247,6 +248,8 @@ Status RunNode(NodeConfig config) {
                                 {"data_dir", options.data_directory}});
   // The roots of a replica's parts have about 0.15% of its size, and are loaded on demand.
   options.store.cache.root_byte_count = GetMemoryLimitBytes() / 8;
+  // One processor remains for the event loop.
+  options.query_thread_count = std::clamp<size_t>(CountProcessors() - 1, 1, kMaxQueryThreadCount);
   FitToDescriptorLimit(sysconf(_SC_OPEN_MAX), options);
 
   while (true) {

@@ -27,6 +27,7 @@ class QueryNode final : private SnapshotProvider, private WorkerPool {
   QueryNode(SimulatedProcess& process, FakeSnapshots& snapshots, const SharedTopology& topology)
       : base_(process.GetRuntime()), snapshots_(snapshots), topology_(topology) {
     service_.AddMethods(server_);
+    service_.SetQueryThreadCount(4);
     service_.SetSlowDiskCheck([this] { return has_slow_disk; });
     WAYBILL_CHECK(server_.Listen(process.GetName() + ":1").ok());
   }
@@ -269,6 +270,7 @@ TEST_P(QueryPropertyTest, PagesNeitherSkipNorRepeatAcrossMergesAndSplits) {
 }
 
 TEST_P(QueryPropertyTest, AggregatesDoNotDependOnThePartsOrShards) {
+  message_.set_cluster_version(3 + GetParam() % 2);
   auto request = MakeAggregateRequest(
       {"status", "minute"},
       {"count", "sum:weight_kg", "avg:weight_kg", "min:weight_kg", "max:event_id"});
@@ -332,6 +334,46 @@ TEST_F(QueryRouterTest, CountsAndLaterPagesDoNotScanThePart) {
   EXPECT_GE(TakeTotal(&QueryNode::slice_count), 6);
   for (int page = 0; page < 50; ++page) ASSERT_TRUE(ReadPage(request, rows));
   EXPECT_EQ(TakeTotal(&QueryNode::slice_count), 50);
+}
+
+TEST_F(QueryRouterTest, WorkersOfALargeAggregateOverlapAndGiveTheSameResult) {
+  AddFilePart(820'000);
+  for (QueryNode& node : nodes_) node.slice_delay = 10ms;
+  // The last grouping exceeds max_group_bytes, so it is repeated without workers.
+  for (const std::string key : {"status", "minute", "shipment_id"}) {
+    auto request = MakeAggregateRequest({key}, {"count", "sum:weight_kg", "max:event_time"});
+    if (key == "shipment_id")
+      ToProto(TimeRange{0, 240'000}, request.mutable_options()->mutable_time_range());
+    std::vector<std::pair<std::string, Duration>> results;
+    for (const ClusterVersion version : {3, 4}) {
+      message_.set_cluster_version(version);
+      SetShardCount(1);
+      UpdateGateway();
+      const Duration start_time = world_.GetElapsedTime();
+      std::string body = ComputeAggregates(request).value();
+      results.emplace_back(std::move(body), world_.GetElapsedTime() - start_time);
+    }
+    EXPECT_TRUE(results[0].first == results[1].first) << key;
+    EXPECT_EQ(results[1].second < results[0].second / 2, key != "shipment_id") << key;
+  }
+}
+
+TEST_F(QueryRouterTest, AggregateAsksAllShardsAtOnce) {
+  AddFilePart(1000);
+  message_.set_cluster_version(4);
+  SetShardCount(30);
+  // Each node has ten shards.
+  for (proto::Shard& shard : *message_.mutable_shards()) {
+    shard.clear_replicas();
+    shard.add_replicas()->set_node_id(1 + shard.id() % kNodeCount);
+  }
+  node_topology_ = std::make_shared<Topology>(message_);
+  UpdateGateway();
+  for (QueryNode& node : nodes_) node.slice_delay = 100ms;
+  const Duration start_time = world_.GetElapsedTime();
+  EXPECT_THAT(ComputeAggregates(MakeAggregateRequest({"status"}, {"count"})).value(),
+              HasSubstr("1000"));
+  EXPECT_LT(world_.GetElapsedTime() - start_time, 200ms);
 }
 
 TEST_F(QueryRouterTest, PageAfterACursorPinsOnlyNearbyParts) {
