@@ -43,6 +43,17 @@ its shard's copier, caught it at seed 18.
 A backup reads all that it reuses. Sampling, or trusting a recent verification, would let a successful
 backup be unrestorable. The cost, a paced read of the whole backup, was not measured at full size.
 
+Release 4 gives that up: a replica's 2.3 TB take 96 minutes to read at the highest rate, for a day's 22 GB of new parts.
+
+| option | outcome |
+|---|---|
+| A record of each part's last verification | A further file that nodes write concurrently, and that can be lost. Not built. |
+| A separate job in the coordinator | It would need the directory between backups, and its own operation. Not built. |
+| A due time that follows from the part's checksum | Chosen. A backup reads what was due since the previous one's start, so any cadence covers each part once in 30 days. |
+
+A successful backup can now have a part that was damaged up to 30 days earlier. A missing or truncated file is
+still found at once, and a shard of up to 16 MiB is read whole.
+
 ## Restoring a damaged backup
 
 After the first bad block the reader switches to the quarantine's salvager, and skips the rows that it has

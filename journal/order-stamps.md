@@ -58,8 +58,8 @@ value, through splits, shard merges and `recover`. Every copy keeps the stamp, a
 ## Cost
 
 A part stores the difference between a row's two versions, which used to be 0. It now spans the day on which a
-block's rows were written: 37 bits, or 4.6 bytes on top of 25 to 30 for an event. That is calculated, not measured.
-The two versions are almost a function of each other, so a later part format can store that function once.
+block's rows were written: 37 bits, or 4.6 bytes on top of 25 to 30 for an event. [Part format 3](part-format-3.md) has
+the measurements, and removes that cost.
 
 ## Limits
 
