@@ -531,6 +531,8 @@ TEST_F(QueryRouterTest, RefusesLargeQueriesPastTheSharedMemoryLimit) {
     rows.push_back(MakeEvent(std::to_string(index), 0, fmt::format("{:010000}", index)));
   }
   snapshots_.AddPart(rows);
+  // The gateway holds a reply while it merges it, so the next one finds the budget taken.
+  gateway_.GetWorkerOptions().job_delay = {500ms, 500ms};
   const auto request = MakeAggregateRequest({"event_id"}, {"count"});
   std::vector<std::optional<StatusOr<std::string>>> results(8);
   TaskScope clients;
