@@ -11,7 +11,7 @@ namespace waybill {
 namespace {
 
 // A request, and so a refusal, takes about as much CPU time as this many bytes of events.
-constexpr size_t kRequestCost = 2 * kKiB;
+constexpr size_t kRequestCost = 8 * kKiB;
 // Refusals get one part in this many of the CPU time.
 constexpr int kRefusalShareDivisor = 10;
 constexpr Duration kMinTimerDelay = 100us;

@@ -94,8 +94,12 @@ AdmissionQueue::Ticket AdmissionQueue::MakeTicket(const AdmissionRequest& reques
 
 void AdmissionQueue::ReleaseTicket(const Ticket& ticket) {
   WAYBILL_CHECK(used_capacity_ >= ticket.cost_);
+  // The tickets that were held together are one observation, so one pause refuses nothing.
+  const auto weight =
+      int64_t(4 * std::max(capacity_, used_capacity_) / std::max<size_t>(ticket.cost_, 1));
+  mean_hold_time_ += (clock_.GetTime() - ticket.start_time_ - mean_hold_time_) /
+                     std::min(weight, ++release_count_);
   used_capacity_ -= ticket.cost_;
-  mean_hold_time_ += (clock_.GetTime() - ticket.start_time_ - mean_hold_time_) / 8;
   AdmitWaiters();
   if (ticket.cost_ > 0) return;
   --bypass_count_;

@@ -105,6 +105,7 @@ class AdmissionQueue {
   size_t used_capacity_ = 0;
   size_t bypass_count_ = 0;
   Duration mean_hold_time_{};
+  int64_t release_count_ = 0;
   uint64_t last_flow_id_ = 0;  // Of the last ticket within the capacity.
   uint64_t overload_count_ = 0;
   // Self-clocked fair queueing: a waiter's tag is its cost plus the tag of its predecessor in the

@@ -10,37 +10,18 @@ namespace waybill {
 // iterations, so a commit or a peer's message waits for those few, however many others are queued.
 class LoopAdmission {
  public:
-  LoopAdmission(Clock& clock, Duration max_delay)
-      : clock_(clock), queue_(clock, "the event loop", kStartsPerIteration, max_delay) {}
-  ~LoopAdmission() {
-    if (!tickets_.empty()) clock_.CancelTimer(timer_);
-  }
+  LoopAdmission(Clock& clock, Duration max_delay);
+  ~LoopAdmission();
 
   // Returns whether a lookup may start now.
-  bool TryStart() {
-    std::optional<AdmissionQueue::Ticket> ticket = queue_.TryAcquire();
-    if (!ticket) return false;
-    HoldTicket(*std::move(ticket));
-    return true;
-  }
-
-  Task<Status> WaitForStart(AdmissionRequest request) {
-    CO_ASSIGN_OR_RETURN(AdmissionQueue::Ticket ticket, co_await queue_.Acquire(request));
-    HoldTicket(std::move(ticket));
-    co_return OkStatus();
-  }
+  bool TryStart();
+  Task<Status> WaitForStart(AdmissionRequest request);
 
   const AdmissionQueue& GetQueue() const { return queue_; }
 
  private:
-  static constexpr size_t kStartsPerIteration = 8;
-
-  void HoldTicket(AdmissionQueue::Ticket ticket) {
-    if (tickets_.empty()) {
-      timer_ = clock_.StartTimer(clock_.GetTime(), [this] { tickets_.clear(); });
-    }
-    tickets_.push_back(std::move(ticket));
-  }
+  void HoldTicket(AdmissionQueue::Ticket ticket);
+  void EndIteration(TimePoint start_time);
 
   Clock& clock_;
   AdmissionQueue queue_;

@@ -1,6 +1,7 @@
 """Faults that last, and that leave a process running."""
 
 import contextlib
+import re
 import signal
 import time
 
@@ -148,6 +149,21 @@ def test_shard_on_two_racks_moves_to_a_third(new_cluster):
     name = add_node(cluster, "rack-2")
     run_operation(cluster, "node", "replace", "node-1", name)
     assert count_replicas(cluster).keys() == {"node-0", "node-2", name}
+
+
+def test_hung_tier_merges_leave_threads_for_queries_and_exports(faulty_cluster, failing_io):
+    cluster = faulty_cluster
+    events, _ = save_merged_part(cluster)
+    failing_io.start_hanging("sync", "*/data/staging/0*")
+    run_operation(cluster, "shard", "split", 1)  # The halves rewrite that part.
+
+    def has_background_job(name):
+        metrics = cluster.get_api(name).get_response("/metrics").body
+        return re.search(rb'waybill_worker_jobs{lane="wb-background"} [1-9]', metrics)
+
+    wait_until(lambda: any(map(has_background_job, NODE_NAMES)), "a hung merge")
+    api = cluster.get_api()
+    assert api.count_events() == len(api.export_events()) == len(events)
 
 
 def test_shard_without_two_working_disks_refuses_writes_as_without_a_quorum(

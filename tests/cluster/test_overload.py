@@ -72,4 +72,4 @@ def test_backfill_refuses_no_live_batch(overloaded_api):
             overloaded_api.post_body(encode_aged_batch(partly_late_ages_seconds)),
             overloaded_api.post_body(encode_aged_batch(partly_late_ages_seconds[::-1])),
         ]
-        assert [response.body for response in responses if response.status_code == 429] == []
+        assert [response.body for response in responses if response.status_code != 200] == []

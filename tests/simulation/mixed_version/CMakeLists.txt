@@ -29,3 +29,8 @@ set(simulator_main mixed_simulator_main)
 waybill_add_mutation_test(early_log_format "early format")
 waybill_add_mutation_test(early_metadata_format "early format")
 waybill_add_mutation_test(unchecked_finalize "finalize")
+
+add_executable(previous_release_overload_test ../previous_release_overload_test.cpp)
+target_link_libraries(previous_release_overload_test PRIVATE
+  waybill_simulated_upgrade GTest::gmock GTest::gtest_main)
+add_test(NAME previous_release_overload_test COMMAND previous_release_overload_test)

@@ -81,6 +81,8 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
     Duration retransmission_delay{};
     uint64_t lost_packet_count = 0;
     std::string received_bytes;
+    size_t max_read_size = SIZE_MAX;
+    size_t skipped_size = 0;
     std::optional<Status> close_cause;
     bool is_closed = false;
     bool is_broken = false;
@@ -112,6 +114,8 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
     }
     size_t GetQueuedByteCount() const override { return endpoint_.send_queue.size(); }
     uint64_t GetRetransmissionCount() const override { return endpoint_.lost_packet_count; }
+    void SetMaxReadSize(size_t size) override { endpoint_.max_read_size = size; }
+    void SkipBytes(size_t count) override { endpoint_.skipped_size = count; }
     void SetReadingEnabled(bool is_enabled) override {
       endpoint_.is_reading_enabled = is_enabled;
       if (is_enabled) stream_->ScheduleRead(endpoint_);
@@ -317,12 +321,22 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
   void Read(Endpoint& endpoint) {
     if (endpoint.is_closed || !endpoint.is_reading_enabled) return;
     if (!endpoint.received_bytes.empty()) {
-      const std::string bytes = std::exchange(endpoint.received_bytes, {});
+      const bool is_skipping = endpoint.skipped_size > 0;
+      std::string bytes = std::exchange(endpoint.received_bytes, {});
+      if (const size_t size = is_skipping ? endpoint.skipped_size : endpoint.max_read_size;
+          size < bytes.size()) {
+        endpoint.received_bytes = bytes.substr(size);
+        bytes.resize(size);
+      }
+      if (is_skipping) {
+        endpoint.skipped_size -= bytes.size();
+        bytes.assign(bytes.size(), '?');
+      }
       Endpoint& peer = GetPeer(endpoint);
       peer.unread_byte_count -= bytes.size();
       if (peer.is_blocked) ScheduleWrite(peer);
-      if (endpoint.close_cause) ScheduleRead(endpoint);
-      ChargeSocketCall(endpoint, bytes.size());
+      if (endpoint.close_cause || !endpoint.received_bytes.empty()) ScheduleRead(endpoint);
+      ChargeSocketCall(endpoint, is_skipping ? 0 : bytes.size());
       endpoint.handler->HandleData(bytes);
     } else if (endpoint.close_cause) {
       Close(endpoint);

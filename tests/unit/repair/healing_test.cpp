@@ -233,7 +233,10 @@ class DelayedWriterTest : public HealingTest {
     }
     world_.RunFor(100ms);
   }
-  static void ExpectRefusalByWriter(const Status& status) {
+  void ExpectRefusalByWriter(size_t request_bytes) {
+    const Duration start_time = world_.GetElapsedTime();
+    const Status status = world_.RunTask(GetRouter().WriteRows(MakePaddedRow(request_bytes))).error;
+    EXPECT_LT(world_.GetElapsedTime() - start_time, 1100ms);
     EXPECT_EQ(status.code(), StatusCode::kResourceExhausted);
     EXPECT_THAT(status.message(), testing::HasSubstr("bytes of writes waiting"));
   }
@@ -244,14 +247,12 @@ class DelayedWriterTest : public HealingTest {
 
 TEST_F(DelayedWriterTest, RefusesSmallWritesThatWaitTooLong) {
   DelayRequests(kSmallRequestBytes);
-  ExpectRefusalByWriter(
-      world_.RunTask(GetRouter().WriteRows(MakePaddedRow(kSmallRequestBytes))).error);
+  ExpectRefusalByWriter(kSmallRequestBytes);
 }
 
 TEST_F(DelayedWriterTest, RefusesLargeWritesThatWaitTooLong) {
   DelayRequests(kLargeRequestBytes);
-  ExpectRefusalByWriter(
-      world_.RunTask(GetRouter().WriteRows(MakePaddedRow(kLargeRequestBytes))).error);
+  ExpectRefusalByWriter(kLargeRequestBytes);
 }
 
 TEST_F(DelayedWriterTest, AdmitsSmallWritesBehindLargeOnes) {
