@@ -36,7 +36,7 @@ paths:
       summary: Save a batch of events
       description: Equal events are one event, so any part of a batch may be sent again.
       x-required-role: ingest
-      parameters:
+      parameters: &batchParameters
         - $ref: "#/components/parameters/timezone"
         - name: on_invalid
           in: query
@@ -59,7 +59,7 @@ paths:
           description: For at least a minute, a repeat with the same key and body gets the counts of the first attempt.
           schema: {type: string}
         - {name: Content-Encoding, in: header, schema: {type: string, enum: [identity, gzip, zstd]}}
-      requestBody:
+      requestBody: &batchBody
         required: true
         content:
           application/x-ndjson:
@@ -71,7 +71,7 @@ paths:
                 - {type: array, items: {$ref: "#/components/schemas/InputEvent"}}
           text/csv:
             schema: {type: string, description: A header row of field names. See docs/input.md.}
-      responses:
+      responses: &batchResponses
         "200":
           description: Every valid event is synced on two replicas and committed.
           content:
@@ -82,6 +82,7 @@ paths:
                 properties:
                   inserted: {$ref: "#/components/schemas/Count"}
                   duplicates: {$ref: "#/components/schemas/Count"}
+                  erased: {type: integer, description: The duplicates that an erasure covers. Absent if 0.}
                   uncertain_duplicates: {$ref: "#/components/schemas/UncertainDuplicates"}
                   token: {$ref: "#/components/schemas/Token"}
                   rejected: {$ref: "#/components/schemas/RejectedEvents"}
@@ -102,10 +103,22 @@ paths:
                     items: {$ref: "#/components/schemas/Count"}
                   inserted: {$ref: "#/components/schemas/Count"}
                   duplicates: {$ref: "#/components/schemas/Count"}
+                  erased: {type: integer, description: The duplicates that an erasure covers. Absent if 0.}
                   uncertain_duplicates: {$ref: "#/components/schemas/UncertainDuplicates"}
                   token: {$ref: "#/components/schemas/Token"}
                   rejected: {$ref: "#/components/schemas/RejectedEvents"}
         default: {$ref: "#/components/responses/Error"}
+
+  /v1/events/retract:
+    post:
+      operationId: retractEvents
+      tags: [events]
+      summary: Erase exactly these events for good, also if they arrive later
+      description: "`inserted` counts the new retractions, and `duplicates` the repeated ones."
+      x-required-role: admin
+      parameters: *batchParameters
+      requestBody: *batchBody
+      responses: *batchResponses
 
   /v1/shipments/{id}/events:
     get:
@@ -299,6 +312,80 @@ paths:
                         event_time: {type: string}
                         from: {type: string}
                         to: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/shipments/erase:
+    post:
+      operationId: eraseShipments
+      tags: [events]
+      summary: Erase the events of shipments for good, also those that arrive later
+      x-required-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [shipment_ids]
+              properties:
+                shipment_ids: {type: array, maxItems: 1000, items: {type: string}}
+                from: {type: string, description: Earlier events stay.}
+                to:
+                  type: string
+                  description: >-
+                    Exclusive, and not in the future. By default it is the cluster's time, and the
+                    stored events with later times are retracted.
+                timezone: {type: string}
+                dry_run: {type: boolean, description: "Only returns `to` and those later events."}
+      responses:
+        "200":
+          description: Every shard has committed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [to]
+                properties:
+                  to: {type: string}
+                  retracted: {type: integer}
+                  token: {type: string}
+                  later_events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/erasures/purge:
+    post:
+      operationId: purgeErasedEvents
+      tags: [events]
+      summary: Remove the bytes of all erased events from every node now
+      description: Repeat the request with its `job` until `finished` is true.
+      x-required-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                job: {$ref: "#/components/schemas/Hex64"}
+      responses:
+        "200":
+          description: The bytes are gone if the job has finished, and all three lists are empty.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [job, finished, pending, failures, absent_nodes]
+                properties:
+                  job: {$ref: "#/components/schemas/Hex64"}
+                  finished: {type: boolean}
+                  pending: &nodeDetails
+                    type: array
+                    items:
+                      type: object
+                      required: [node, detail]
+                      properties: {node: {type: string}, detail: {type: string}}
+                  failures: *nodeDetails
+                  absent_nodes: *nodeDetails
         default: {$ref: "#/components/responses/Error"}
 
   /v1/routing:

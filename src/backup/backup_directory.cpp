@@ -15,22 +15,6 @@ constexpr std::string_view kDescriptorSuffix = ".backup";
 // A manifest of this size has over a million entries.
 constexpr uint64_t kMaxRecordFileBytes = 128 * kMiB;
 
-// Returns the checksum of the file.
-StatusOr<uint64_t> ReadRecordFile(FileSystem& file_system, const std::string& path,
-                                  google::protobuf::MessageLite& message) {
-  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kRead));
-  ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
-  if (size > kMaxRecordFileBytes) {
-    return MakeError(StatusCode::kDataLoss, "{} has {} bytes, expected at most {}", path, size,
-                     kMaxRecordFileBytes);
-  }
-  ASSIGN_OR_RETURN(const std::string bytes, ReadFileContents(*file));
-  ByteReader reader(bytes);
-  const Status status = ReadMetadataRecord(MetadataMagic::kBackup, reader, message);
-  if (!status.ok()) return AddContext(status, path);
-  return ComputeChecksum(bytes);
-}
-
 std::string FormatManifestFileName(std::string_view name,
                                    const proto::BackupManifestReference& reference) {
   return fmt::format("{}-{:016x}-{:016x}{}", name, reference.hash_range().first(),
@@ -85,6 +69,21 @@ Status CheckEntries(const proto::BackupManifest& manifest, HashRange hash_range)
 }
 
 }  // namespace
+
+StatusOr<uint64_t> ReadRecordFile(FileSystem& file_system, const std::string& path,
+                                  google::protobuf::MessageLite& message) {
+  ASSIGN_OR_RETURN(const auto file, file_system.OpenFile(path, OpenMode::kRead));
+  ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
+  if (size > kMaxRecordFileBytes) {
+    return MakeError(StatusCode::kDataLoss, "{} has {} bytes, expected at most {}", path, size,
+                     kMaxRecordFileBytes);
+  }
+  ASSIGN_OR_RETURN(const std::string bytes, ReadFileContents(*file));
+  ByteReader reader(bytes);
+  const Status status = ReadMetadataRecord(MetadataMagic::kBackup, reader, message);
+  if (!status.ok()) return AddContext(status, path);
+  return ComputeChecksum(bytes);
+}
 
 bool MatchesPattern(std::string_view text, std::string_view pattern) {
   return std::ranges::equal(text, pattern, [](char actual, char expected) {

@@ -95,6 +95,10 @@ class BackupDirectory {
 std::string EncodeBackupRecord(const google::protobuf::MessageLite& message,
                                uint16_t format_version);
 
+// Reads such a file, and returns its checksum.
+StatusOr<uint64_t> ReadRecordFile(FileSystem& file_system, const std::string& path,
+                                  google::protobuf::MessageLite& message);
+
 // Fails with kDataLoss unless the ranges ascend and cover every hash once.
 Status CheckCoverage(const proto::BackupDescriptor& descriptor);
 

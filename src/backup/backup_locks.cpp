@@ -120,6 +120,17 @@ Status CheckHasNoOtherLock(const BackupDirectory& directory, std::string_view ow
   return OkStatus();
 }
 
+Status CheckIsLatest(const BackupDirectory& directory, const std::string& name) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.ListBackups());
+  if (names.empty() || names.back() < name) return OkStatus();
+  return MakeError(StatusCode::kFailedPrecondition,
+                   "{} has the backup {}, which is not older than the new one, {}; check the "
+                   "clocks, or remove a backup from the future with `waybill backup delete`",
+                   directory.GetPath(), names.back(), name);
+}
+
+}  // namespace
+
 Status PublishRecord(const BackupDirectory& directory, std::string_view name,
                      const std::string& path, std::string_view bytes, uint64_t nonce) {
   FileSystem& file_system = directory.GetFileSystem();
@@ -131,17 +142,6 @@ Status PublishRecord(const BackupDirectory& directory, std::string_view name,
   if (!status.ok()) file_system.RemoveFile(staged_path).IgnoreError();
   return status;
 }
-
-Status CheckIsLatest(const BackupDirectory& directory, const std::string& name) {
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.ListBackups());
-  if (names.empty() || names.back() < name) return OkStatus();
-  return MakeError(StatusCode::kFailedPrecondition,
-                   "{} has the backup {}, which is not older than the new one, {}; check the "
-                   "clocks, or remove a backup from the future with `waybill backup delete`",
-                   directory.GetPath(), names.back(), name);
-}
-
-}  // namespace
 
 StatusOr<std::vector<std::string>> ListLocks(const BackupDirectory& directory) {
   ASSIGN_OR_RETURN(const auto files, directory.ListFiles(kLocksName));

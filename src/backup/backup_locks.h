@@ -17,6 +17,9 @@ StatusOr<bool> HasBackupLock(const BackupDirectory& directory, std::string_view 
 // removes the staged files, so a caller that is paused at any point publishes nothing afterwards.
 Status PublishStagedFile(const BackupDirectory& directory, std::string_view name,
                          const std::string& staged_path, const std::string& path);
+// Stages bytes, and publishes them as path. The caller syncs its directory.
+Status PublishRecord(const BackupDirectory& directory, std::string_view name,
+                     const std::string& path, std::string_view bytes, uint64_t nonce);
 // First makes the names of the manifest's parts durable. Returns the checksum of the file.
 StatusOr<uint64_t> PublishManifest(const BackupDirectory& directory, std::string_view name,
                                    const proto::BackupManifest& manifest, uint16_t format_version,

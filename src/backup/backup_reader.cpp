@@ -31,7 +31,8 @@ StatusOr<RestoreBatch> BackupReader::ReadBatch(const RestoreBatchLimits& limits)
     ASSIGN_OR_RETURN(const auto rows, part_->ReadNextRows());
     for (const StampedRow& row : rows) {
       read_byte_count += row.GetBytes().size();
-      if (row.GetTime() >= cutoff_us_) batch.rows.AddRow(row, row.stamp.order_version);
+      if (row.GetTime() < cutoff_us_ || IsErasureRow(row)) continue;
+      batch.rows.AddRow(row, row.stamp.order_version);
     }
     if (!rows.empty()) continue;
     if (!part_->GetFileError().ok()) batch.file_errors.push_back(part_->GetFileError());

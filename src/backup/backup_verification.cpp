@@ -1,6 +1,7 @@
 #include "backup/backup_verification.h"
 
 #include "backup/backup_catalog.h"
+#include "backup/recorded_erasures.h"
 #include "runtime/task_group.h"
 
 namespace waybill {
@@ -56,6 +57,9 @@ Task<StatusOr<BackupVerification>> VerifyBackup(
     }
     co_await tasks.WaitForAll();
   }
+  const std::vector<Status> errors = co_await RunOnWorker(
+      workers, Lane::kBackup, [directory] { return VerifyRecordedErasures(directory); });
+  for (const Status& error : errors) verifier.AddResult(error);
   co_return std::move(verifier.result);
 }
 

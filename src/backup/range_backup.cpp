@@ -7,6 +7,7 @@
 
 #include "backup/backup_locks.h"
 #include "backup/part_upload.h"
+#include "backup/recorded_erasures.h"
 #include "manifest/pending_parts.h"
 #include "manifest/verification_schedule.h"
 #include "replica/merge/merge_planner.h"
@@ -271,7 +272,7 @@ class RangeBackup {
     ToProto(hash_range_, manifest.mutable_hash_range());
     manifest.set_version(version_);
     manifest.set_cutoff_us(cutoff_us_);
-    CO_ASSIGN_OR_RETURN(const uint64_t row_count, co_await CountRows({.first = cutoff_us_}));
+    CO_ASSIGN_OR_RETURN(const uint64_t row_count, co_await CountRows({cutoff_us_, kLastEventTime}));
     manifest.set_row_count(row_count);
     proto::BackupCounts& counts = *response_.mutable_counts();
     for (const ManifestEntry& entry : entries_) {
@@ -279,9 +280,12 @@ class RangeBackup {
       counts.set_reused_part_count(counts.reused_part_count() + 1);
       counts.set_reused_byte_count(counts.reused_byte_count() + entry.part.byte_count);
     }
-    auto write = [directory = context_.directory, name = context_.name, manifest,
-                  entries = std::move(entries_), nonce = context_.node.runtime.random(),
-                  format_version = context_.node.topology->GetFormats().metadata]() mutable {
+    auto write =
+        [directory = context_.directory, name = context_.name, manifest,
+         entries = std::move(entries_), nonce = context_.node.runtime.random(),
+         format_version =
+             context_.node.topology->GetFormats().metadata]() mutable -> StatusOr<uint64_t> {
+      RETURN_IF_ERROR(RecordErasures(directory, name, entries, format_version, nonce));
       // A restore then fills one day after the other, as the merge planner expects. A resumed one
       // inserts where it has attached a part before, so the parts that span days are last.
       std::ranges::stable_sort(entries, {}, [](const ManifestEntry& entry) {

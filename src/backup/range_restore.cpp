@@ -6,6 +6,7 @@
 #include "backup/backup_reader.h"
 #include "backup/backup_tie_reader.h"
 #include "backup/entry_attacher.h"
+#include "backup/erasure_restore.h"
 #include "common/log.h"
 #include "manifest/restore_counts.h"
 #include "part/row_order.h"
@@ -55,11 +56,18 @@ class RangeRestore {
     }
     const bool has_order_stamps = context_.node.topology->HasFeature(kOrderStampFeature);
     proto::RangeProgress& checkpoint = *context_.response.mutable_range();
+    // An earlier task with a checkpoint has stored them.
+    ErasureWriter write_erasures;
+    if (checkpoint.position().ByteSizeLong() == 0) {
+      write_erasures = std::bind_front(&RangeRestore::WriteErasures, this);
+    }
+    CO_ASSIGN_OR_RETURN(const auto erasures, co_await RestoreErasures(context_, backup.descriptor,
+                                                                      hash_range_, write_erasures));
     const auto reader = context_.worker.MakeShared<BackupReader>(
         context_.directory, context_.name, backup.descriptor, hash_range_, checkpoint.position());
     tie_reader_ = context_.worker.MakeShared<BackupTieReader>(context_.directory, context_.name,
                                                               backup.descriptor);
-    attacher_.emplace(context_, request_, RestoreRules{origin_});
+    attacher_.emplace(context_, request_, RestoreRules{origin_, erasures});
     for (TimePoint checkpoint_time = clock_.GetTime() + kCheckpointInterval;;) {
       const RestoreBatchLimits limits{.byte_count = GetLimits().batch_byte_count,
                                       .should_end_with_part = clock_.GetTime() >= checkpoint_time,
@@ -68,6 +76,11 @@ class RangeRestore {
         return reader->ReadBatch(limits);
       }));
       ReportFileErrors(batch.file_errors);
+      if (erasures != nullptr) {
+        // As in a write, they count as duplicates.
+        const auto is_kept = [&](size_t, RowView row) { return !erasures->CoversRow(row); };
+        counts_.set_duplicate_count(counts_.duplicate_count() + batch.rows.KeepRows(is_kept));
+      }
       if (has_order_stamps != context_.node.topology->HasFeature(kOrderStampFeature)) {
         co_return absl::UnavailableError(
             "the task has started before its node knew of the finalize");
@@ -192,6 +205,12 @@ class RangeRestore {
     should_yield_ = result.has_client_writes || !result.error.ok() ||
                     clock_.GetTime() - start_time > kMaxWriteLatency;
     co_return result;
+  }
+
+  Task<Status> WriteErasures(ReinsertedRows rows) {
+    RestoreCounts counts;
+    co_return co_await WriteRowsWithRetries(
+        clock_, std::move(rows), {}, std::bind_front(&RangeRestore::WriteRows, this), counts);
   }
 
   Task<> WriteBatch(ReinsertedRows rows) {

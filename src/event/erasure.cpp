@@ -49,6 +49,13 @@ void AppendErasureRow(const Erasure& erasure, std::string& rows) {
   AppendRow(fields, rows);
 }
 
+std::string MakeRetractionRows(std::string_view event_rows) {
+  std::string rows;
+  for (const RowView row : SplitRows(event_rows))
+    AppendErasureRow(Erasure::MakeRetraction(row), rows);
+  return rows;
+}
+
 std::optional<Erasure> ParseErasureRow(RowView row) {
   if (!IsErasureRow(row)) return std::nullopt;
   const RowFields fields = row.DecodeFields();

@@ -51,6 +51,8 @@ std::string FormatEventDigest(Fingerprint digest);
 
 // Equal erasures have equal rows.
 void AppendErasureRow(const Erasure& erasure, std::string& rows);
+// Returns a retraction for each of the concatenated event_rows, in their order.
+std::string MakeRetractionRows(std::string_view event_rows);
 // Returns nothing for any other row. The result borrows from row.
 std::optional<Erasure> ParseErasureRow(RowView row);
 

@@ -63,6 +63,19 @@ class JsonReader {
     return OkStatus();
   }
 
+  // Appends the text of each object in the array value, and a newline. No number loses a digit.
+  Status AppendObjectLines(JsonValue& value, std::string& lines) {
+    return ReadElements(value, [&lines](JsonValue& element) {
+      simdjson::ondemand::object object;
+      std::string_view text;
+      if (element.handle.get_object().get(object) || object.raw_json().get(text)) {
+        return MakeTypeError("an object", element);
+      }
+      lines.append(text).push_back('\n');
+      return OkStatus();
+    });
+  }
+
   // Sets text to the unescaped contents of value.
   Status ReadString(JsonValue& value, std::string_view& text) {
     simdjson::ondemand::raw_json_string raw_string;

@@ -37,6 +37,8 @@ struct EndpointCall {
 
 using EndpointResult = Task<StatusOr<ServerResponse>>;
 
+// With this path, it stores a retraction in place of each event.
+inline constexpr std::string_view kRetractPath = "/v1/events/retract";
 EndpointResult IngestEvents(EndpointCall& call);
 // The checks of IngestEvents that need no body.
 Status CheckIngestParameters(const EndpointCall& call);
@@ -45,6 +47,8 @@ EndpointResult ReadLatestEvents(EndpointCall& call);
 EndpointResult QueryEvents(EndpointCall& call);
 EndpointResult ExportEvents(EndpointCall& call);
 EndpointResult DescribeRouting(EndpointCall& call);
+EndpointResult EraseShipments(EndpointCall& call);
+EndpointResult PurgeErasedEvents(EndpointCall& call);
 EndpointResult ReadChanges(EndpointCall& call);
 EndpointResult DescribeCluster(EndpointCall& call);
 EndpointResult ReadNodeMetrics(EndpointCall& call);

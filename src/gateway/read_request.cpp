@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "event/event_parser.h"
 #include "event/json_number.h"
 #include "event/timestamp.h"
 #include "gateway/cursor.h"
@@ -10,7 +11,8 @@
 namespace waybill {
 namespace {
 
-// Holds 1,000 shipment ids of the greatest size, with every byte escaped.
+constexpr int kMaxShipmentIdCount = 1'000;
+// Holds that many shipment ids of the greatest size, with every byte escaped.
 constexpr size_t kMaxJsonBodySize = 2 * kMiB;
 
 // Uses the greater token if both the parameter and the header are present.
@@ -105,6 +107,32 @@ Status ReadBodyParameters(EndpointCall& call, std::initializer_list<std::string_
   return ReadJsonBody(call, reader, flag_names, [&](std::string_view key, JsonValue& value) {
     return AddBooleanParameter(call, key, value);
   });
+}
+
+Status ReadShipmentIds(EndpointCall& call, absl::FunctionRef<void(std::string_view)> add_id,
+                       std::optional<std::string_view> flag_name) {
+  JsonReader reader;
+  bool has_ids = false;
+  int id_count = 0;
+  const auto read_id = [&](JsonValue& element) {
+    if (++id_count > kMaxShipmentIdCount) {
+      return MakeError(StatusCode::kOutOfRange, "the limit is {} ids", kMaxShipmentIdCount);
+    }
+    std::string_view shipment_id;
+    if (const Status status = ReadShipmentId(reader, element, shipment_id); !status.ok()) {
+      return AddContext(status, fmt::format("index {}", id_count - 1));
+    }
+    add_id(shipment_id);
+    return OkStatus();
+  };
+  const auto read_member = [&](std::string_view key, JsonValue& value) {
+    if (key == flag_name) return AddBooleanParameter(call, key, value);
+    has_ids = true;
+    return reader.ReadElements(value, read_id);
+  };
+  RETURN_IF_ERROR(flag_name ? ReadJsonBody(call, reader, {"shipment_ids", *flag_name}, read_member)
+                            : ReadJsonBody(call, reader, {"shipment_ids"}, read_member));
+  return has_ids ? OkStatus() : absl::InvalidArgumentError(R"(member "shipment_ids" is required)");
 }
 
 std::string MakeJsonBuffer(std::string_view rows, size_t row_count) {

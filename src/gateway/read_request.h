@@ -35,6 +35,10 @@ Status AddBooleanParameter(EndpointCall& call, std::string_view key, const JsonV
 // Moves the members of the JSON body to call.parameters. Those in flag_names are booleans.
 Status ReadBodyParameters(EndpointCall& call, std::initializer_list<std::string_view> flag_names);
 
+// Reads a JSON body with the member "shipment_ids", as ReadBodyParameters does.
+Status ReadShipmentIds(EndpointCall& call, absl::FunctionRef<void(std::string_view)> add_id,
+                       std::optional<std::string_view> flag_name = std::nullopt);
+
 // Returns a string with room for rows as JSON, unless they have many escapes.
 std::string MakeJsonBuffer(std::string_view rows, size_t row_count);
 

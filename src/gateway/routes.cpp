@@ -26,6 +26,8 @@ constexpr std::string_view kExportParameters[] = {"token",  "consistency", "from
                                                   "cursor", "timezone",    "partition"};
 constexpr std::string_view kChangesParameters[] = {"cursor", "start", "limit", "wait_ms",
                                                    "partition"};
+constexpr std::string_view kEraseParameters[] = {"from", "to", "timezone", "dry_run"};
+constexpr std::string_view kJobParameters[] = {"job"};
 constexpr std::string_view kClusterParameters[] = {"history"};
 constexpr std::string_view kStopParameters[] = {"names", "racks"};
 constexpr std::string_view kPartsParameters[] = {"shard", "node"};
@@ -63,6 +65,9 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/export", "", kRead, ExportEvents, kExportParameters, {}},
     {"GET", "/v1/routing", "", kRead, DescribeRouting, {}, {}},
     {"GET", "/v1/changes", "", kRead, ReadChanges, kChangesParameters, {}},
+    {"POST", "/v1/shipments/erase", "", kAdmin, EraseShipments, kEraseParameters, kJsonMediaTypes},
+    {"POST", kRetractPath, "", kAdmin, IngestEvents, kIngestParameters, kBatchMediaTypes},
+    {"POST", "/v1/erasures/purge", "", kAdmin, PurgeErasedEvents, kJobParameters, kJsonMediaTypes},
     {"GET", "/v1/cluster", "", kMetrics, DescribeCluster, kClusterParameters, {}},
     {"GET", "/v1/parts", "", kAdmin, DescribeParts, kPartsParameters, {}},
     {"POST", "/v1/parts/accept-loss", "", kAdmin, AcceptLoss, kLossParameters, kJsonMediaTypes},

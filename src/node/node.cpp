@@ -21,6 +21,7 @@
 #include "recovery/part_reinsertion.h"
 #include "recovery/shard_restore.h"
 #include "recovery/survey_service.h"
+#include "repair/erasure_purge.h"
 #include "repair/repair_service.h"
 #include "replica/change_service.h"
 #include "replica/expiry_cleanup.h"
@@ -118,6 +119,7 @@ class Node::Implementation {
         queries_(runtime, replicas_),
         changes_(runtime, replicas_),
         repair_(replicas_, router_),
+        erasure_purge_(replicas_, router_),
         backups_(runtime, replicas_, topology_watcher_, options_.backup),
         keeper_(runtime, options_.data_directory),
         survey_(
@@ -139,6 +141,7 @@ class Node::Implementation {
     queries_.AddMethods(server_);
     changes_.AddMethods(server_);
     repair_.AddMethods(server_);
+    erasure_purge_.AddMethods(server_);
     backups_.AddMethods(server_);
     survey_.AddMethods(server_);
     revocations_.Start(server_);
@@ -331,6 +334,7 @@ class Node::Implementation {
                         requests.loss_count + responses.loss_count};
     });
     repair_.Start(*context_);
+    erasure_purge_.Start(*context_);
     backups_.Start(*context_);
     replicas_.Start(*context_, coordinators_,
                     {[this](proto::Topology update) { SetTopology(std::move(update)); },
@@ -496,6 +500,7 @@ class Node::Implementation {
   ChangeService changes_;
   LocalLookups local_lookups_{runtime_.clock, queries_};
   RepairService repair_;
+  ErasurePurgeService erasure_purge_;
   BackupService backups_;
   TopologyKeeper keeper_;
   SurveyService survey_;

@@ -53,7 +53,7 @@ class ErasureRun {
 // Each versions parameter selects the erasures by their commit versions.
 class ErasureSet {
  public:
-  explicit ErasureSet(std::vector<std::shared_ptr<const ErasureRun>> runs);
+  explicit ErasureSet(std::vector<std::shared_ptr<const ErasureRun>> runs = {});
 
   // The highest commit version, or 0.
   uint64_t GetVersion() const { return version_; }

@@ -87,8 +87,12 @@ Task<Status> RestorePart(Runtime& runtime, const QuarantineEntry& entry,
       CO_RETURN_IF_ERROR(CheckOrigin(entry, origin, options.cluster_id));
     }
     rows.KeepRows([&](size_t, RowView row) { return options.hash_range.Contains(row.GetHash()); });
-    if (rows.bytes.empty()) continue;
     const RowOrigin row_origin = GetRowOrigin(entry, origin, options.cluster_id);
+    // Another cluster's erasures must remove none of this one's events.
+    if (options.order && row_origin == RowOrigin::kOtherCluster) {
+      rows.KeepRows([](size_t, RowView row) { return !IsErasureRow(row); });
+    }
+    if (rows.bytes.empty()) continue;
     if (options.order) {
       // The parts that this node has quarantined are from the current history.
       const TieSource source{row_origin,

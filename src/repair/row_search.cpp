@@ -1,28 +1,76 @@
 #include "repair/row_search.h"
 
+#include <algorithm>
 #include <map>
 
 #include "replica/write/row_batch.h"
+#include "router/erasure_methods.h"
 
 namespace waybill {
 namespace {
 
 constexpr Duration kCallTimeout = 30s;
 
+// Sends each shard's share of rows to its replicas, until one answers. on_response gets that
+// answer, and the indexes of those rows.
+template <typename Request, typename Response, typename Callback>
+Task<Status> AskShards(Router& router, Method<Request, Response> method, std::string_view rows,
+                       Callback on_response) {
+  const SharedTopology topology = router.GetTopology();
+  const std::vector<RowView> views = SplitRows(rows);
+  std::map<size_t, std::vector<size_t>> indexes_by_shard_index;
+  for (size_t index = 0; index < views.size(); ++index) {
+    indexes_by_shard_index[topology->GetShardIndex(views[index].GetHash())].push_back(index);
+  }
+  for (const auto& [shard_index, indexes] : indexes_by_shard_index) {
+    Request request;
+    HashRange hash_range = HashRange::MakeEmpty();
+    for (const size_t index : indexes) {
+      hash_range.Include(views[index].GetHash());
+      request.mutable_rows()->append(views[index].GetBytes());
+    }
+    ToProto(hash_range, request.mutable_hash_range());
+    StatusOr<Response> response;
+    for (const auto& replica : topology->GetMessage().shards(int(shard_index)).replicas()) {
+      const proto::Process& node = *topology->FindProcess(replica.node_id());
+      response = co_await router.CallNode(method, node, request, kCallTimeout);
+      if (response.ok()) break;
+    }
+    CO_RETURN_IF_ERROR(response.status());
+    on_response(*response, indexes);
+  }
+  co_return OkStatus();
+}
+
 }  // namespace
 
-Task<StatusOr<proto::FindRowsResponse>> FindLocalRows(WorkerPool& workers,
-                                                      SnapshotProvider& replicas,
+Task<StatusOr<proto::FindRowsResponse>> FindLocalRows(WorkerPool& workers, ReplicaSet& replicas,
                                                       proto::FindRowsRequest request) {
   const HashRange hash_range = FromProto(request.hash_range());
   CO_ASSIGN_OR_RETURN(const auto batch,
                       RowBatch::Parse(std::move(*request.mutable_rows()), hash_range));
-  TimeRange time_range = TimeRange::MakeEmpty();
-  for (const RowView row : batch->GetRows()) time_range.Include(row.GetTime());
+  TimeRange event_times = TimeRange::MakeEmpty();
+  bool has_erasure_rows = false;
+  for (const RowView row : batch->GetRows()) {
+    has_erasure_rows |= IsErasureRow(row);
+    if (!IsErasureRow(row)) event_times.Include(row.GetTime());
+  }
   proto::ReadOptions options;
   options.set_consistency(proto::CONSISTENCY_STRONG);
   CO_RETURN_IF_ERROR(co_await replicas.WaitUntilFresh(hash_range, options));
-  CO_ASSIGN_OR_RETURN(auto parts, replicas.SelectParts(hash_range, time_range));
+  CO_ASSIGN_OR_RETURN(auto parts, replicas.SelectParts(hash_range, event_times));
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, replicas.FindReplica(hash_range));
+  if (has_erasure_rows) {
+    const TimeRange times{kErasureTime, kErasureTime};
+    CO_ASSIGN_OR_RETURN(
+        const auto erasure_parts,
+        replica->PinParts(replica->GetSearchIndex().SelectByRanges(hash_range, times), hash_range,
+                          times));
+    parts.insert(parts.end(), erasure_parts.begin(), erasure_parts.end());
+  }
+  CO_ASSIGN_OR_RETURN(auto erasures, replica->GetState().GetErasures(hash_range));
+  if (erasures == nullptr) erasures = std::make_shared<const ErasureSet>();
+  batch->RemoveErasedRows({.set = erasures, .cutoff_us = replica->GetState().GetCutoff()});
   co_return co_await RunOnWorker(
       workers, Lane::kBackground,
       [batch, parts = std::move(parts)]() -> StatusOr<proto::FindRowsResponse> {
@@ -36,30 +84,25 @@ Task<StatusOr<proto::FindRowsResponse>> FindLocalRows(WorkerPool& workers,
 }
 
 Task<StatusOr<uint64_t>> CountMissingRows(Router& router, std::string rows) {
-  const SharedTopology topology = router.GetTopology();
-  std::map<size_t, std::vector<RowView>> rows_by_shard_index;
-  for (const RowView row : SplitRows(rows)) {
-    rows_by_shard_index[topology->GetShardIndex(row.GetHash())].push_back(row);
-  }
   uint64_t missing_row_count = 0;
-  for (const auto& [index, shard_rows] : rows_by_shard_index) {
-    proto::FindRowsRequest request;
-    HashRange hash_range = HashRange::MakeEmpty();
-    for (const RowView row : shard_rows) {
-      hash_range.Include(row.GetHash());
-      request.mutable_rows()->append(row.GetBytes());
-    }
-    ToProto(hash_range, request.mutable_hash_range());
-    StatusOr<proto::FindRowsResponse> response;
-    for (const auto& replica : topology->GetMessage().shards(int(index)).replicas()) {
-      const proto::Process& node = *topology->FindProcess(replica.node_id());
-      response = co_await router.CallNode(kFindRowsMethod, node, request, kCallTimeout);
-      if (response.ok()) break;
-    }
-    CO_RETURN_IF_ERROR(response.status());
-    missing_row_count += response->missing_row_count();
-  }
+  const auto add_count = [&](const proto::FindRowsResponse& response, std::span<const size_t>) {
+    missing_row_count += response.missing_row_count();
+  };
+  CO_RETURN_IF_ERROR(co_await AskShards(router, kFindRowsMethod, rows, add_count));
   co_return missing_row_count;
+}
+
+Task<StatusOr<std::vector<size_t>>> FindErasedRows(Router& router, std::string rows) {
+  std::vector<size_t> erased_indexes;
+  const auto add_indexes = [&](const proto::FindErasedRowsResponse& response,
+                               std::span<const size_t> indexes) {
+    for (const size_t index : response.indexes()) {
+      if (index < indexes.size()) erased_indexes.push_back(indexes[index]);
+    }
+  };
+  CO_RETURN_IF_ERROR(co_await AskShards(router, kFindErasedRowsMethod, rows, add_indexes));
+  std::ranges::sort(erased_indexes);
+  co_return erased_indexes;
 }
 
 }  // namespace waybill

@@ -141,6 +141,13 @@ class PartStore {
   // A recycled segment keeps the bytes of its old records. This replaces each used segment file,
   // within PartStoreOptions::spill_delay.
   void DiscardUsedSegments();
+  // Moves the parts in those segments to files without that delay. Returns how many segments
+  // remain.
+  size_t SpillDiscardedSegments();
+  // The deleted parts whose files still exist, in id order.
+  std::vector<PartId> ListScheduledRemovals() const;
+  // Adds a quarantine entry in the background, as QuarantinePart does.
+  void QuarantineBytes(PartId id, QuarantineCause cause, std::string bytes);
   uint64_t CountQuarantinedParts(ShardId shard_id) const;
   uint64_t CountAllQuarantinedParts() const;
   // Reads the quarantine directory, so it omits the moves that are only scheduled. In id order.

@@ -201,6 +201,22 @@ Task<> PartStore::ReclaimRecords(std::vector<PartId> ids) {
 
 void PartStore::DiscardUsedSegments() { segments_->DiscardUsedFiles(); }
 
+size_t PartStore::SpillDiscardedSegments() {
+  const size_t segment_count = segments_->CountDiscardedFiles();
+  if (segment_count > 0) early_spill_time_ = runtime_.clock.GetTime();
+  return segment_count;
+}
+
+std::vector<PartId> PartStore::ListScheduledRemovals() const {
+  return files_->ListScheduledRemovals();
+}
+
+void PartStore::QuarantineBytes(PartId id, QuarantineCause cause, std::string bytes) {
+  files_->ScheduleQuarantine({.part_id = id,
+                              .cause = std::move(cause),
+                              .bytes = std::make_shared<const std::string>(std::move(bytes))});
+}
+
 Task<Status> PartStore::PurgeQuarantineEntries(std::vector<QuarantineEntry> entries) {
   // A restart would quarantine a part again while a segment has a record of it.
   std::vector<PartId> ids;

@@ -146,10 +146,19 @@ void SegmentLog::DiscardUsedFiles() {
       spares_.push_back(std::move(spare));
     }
   }
-  for (Segment& segment : sealed_) segment.is_preallocated = false;
-  if (active_) active_->is_preallocated = false;
+  const auto discard = [](Segment& segment) {
+    segment.is_preallocated = false;
+    segment.is_discarded = true;
+  };
+  std::ranges::for_each(sealed_, discard);
+  if (active_) discard(*active_);
   RequestSeal();
   maintenance_needed_.NotifyAll();
+}
+
+size_t SegmentLog::CountDiscardedFiles() const {
+  return std::ranges::count_if(sealed_, &Segment::is_discarded) +
+         size_t{active_ && active_->is_discarded};
 }
 
 Task<Status> SegmentLog::EraseRecords(std::set<PartId> ids,

@@ -52,6 +52,8 @@ class SegmentLog {
   void RequestSeal();
   // Each file that has ever had a record is removed, not recycled, once its pin is released.
   void DiscardUsedFiles();
+  // Those of the files that have yet to be removed.
+  size_t CountDiscardedFiles() const;
   bool HasRecord(PartId id) const { return records_.contains(id); }
   // Durably overwrites the record headers of ids in place, which needs no space, apart from those
   // of kept_records. Fails with kUnavailable if one is in a segment that is written or reclaimed.
@@ -73,6 +75,7 @@ class SegmentLog {
     std::weak_ptr<Pin> pin;
     TimePoint recycle_time;    // Of a spare.
     bool is_recycled = false;  // It has the bytes of old records.
+    bool is_discarded = false;
   };
   struct QueuedPart {
     std::shared_ptr<const Part> part;

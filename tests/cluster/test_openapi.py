@@ -204,6 +204,18 @@ def call_event_routes(client):
         )
 
 
+def call_erasure_routes(client):
+    event = make_event("S5", 100 * 365 * 86_400)
+    client.call("POST /v1/events", event)
+    erasure = {"shipment_ids": ["S5"], "from": "2026-01-01T00:00:00Z"}
+    assert client.call("POST /v1/shipments/erase", erasure | {"dry_run": True})["later_events"]
+    client.call("POST /v1/shipments/erase", erasure)
+    client.call("POST /v1/events/retract", [event])
+    assert client.call("POST /v1/events", event)["erased"]
+    client.call("POST /v1/erasures/purge", {})
+    client.call("GET /v1/changes", start="oldest")
+
+
 def call_repair_routes(client, cluster):
     def list_files():
         client.call("POST /v1/events", make_event("S3", len(attempts)))
@@ -257,6 +269,7 @@ def test_responses_match_their_schemas(cluster, tmp_path):
     client = CheckedClient(cluster.get_api())
     call_event_routes(client)
     call_repair_routes(client, cluster)
+    call_erasure_routes(client)
     call_operation_routes(client)
     key_id = client.call("POST /v1/keys", {"role": "read", "name": "test"})["id"]
     client.call("GET /v1/keys")

@@ -49,7 +49,7 @@ std::string FormatTarget(const IngestOptions& options) {
   const DecimalMark mark = options.decimal_mark;
   const CsvEscapes escapes = options.escapes;
   return AddQueryParameters(
-      "/v1/events",
+      options.is_retraction ? "/v1/events/retract" : "/v1/events",
       {{"timezone", options.timezone},
        {"on_invalid", options.ShouldReportInvalid() ? "report" : "fail"},
        {"decimal_comma",
@@ -399,7 +399,8 @@ Status RunIngest(const IngestOptions& options, OutputFormat format) {
       PrintDiagnostic("warning: no event has the mapping's path " + EscapeText(path));
     }
   }
-  return options.is_dry_run ? report.PrintDryRunSummary() : report.PrintSummary(format);
+  return options.is_dry_run ? report.PrintDryRunSummary()
+                            : report.PrintSummary(format, options.is_retraction);
 }
 
 }  // namespace waybill

@@ -26,6 +26,7 @@ struct IngestOptions {
   DecimalMark decimal_mark = DecimalMark::kUnstated;
   CsvEscapes escapes = CsvEscapes::kUnstated;
   bool accepts_any_id = false;
+  bool is_retraction = false;  // The events are retracted, not saved.
   bool has_stated_timeout =
       false;  // Otherwise the batches of a stream are retried without a limit.
   std::string unsent_directory = ".";

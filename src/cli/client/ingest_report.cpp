@@ -123,13 +123,13 @@ Json IngestReport::BuildJsonSummary() const {
   return summary;
 }
 
-Status IngestReport::PrintSummary(OutputFormat format) const {
+Status IngestReport::PrintSummary(OutputFormat format, bool is_retraction) const {
   if (format == OutputFormat::kJson) {
     PrintJson(BuildJsonSummary());
   } else {
     PrintText(fmt::format("Saved {}: {} new, {} already stored.\n",
-                          FormatCount(GetSavedCount(), "event"), inserted_count_,
-                          duplicate_count_));
+                          FormatCount(GetSavedCount(), is_retraction ? "retraction" : "event"),
+                          inserted_count_, duplicate_count_));
     if (uncertain_duplicate_count_ > 0) {
       PrintText(fmt::format("Up to {} of the latter may be new, saved by an unconfirmed attempt.\n",
                             uncertain_duplicate_count_));
@@ -138,7 +138,9 @@ Status IngestReport::PrintSummary(OutputFormat format) const {
       PrintText(fmt::format("Rejected {}.\n", FormatCount(rejected_count_, "invalid event")));
     if (!token_.empty()) PrintText(fmt::format("Token: {}\n", EscapeText(token_)));
   }
-  for (const UnsentFile& file : unsent_files_) PrintDiagnostic(EscapeText(file.FormatAdvice()));
+  for (const UnsentFile& file : unsent_files_) {
+    PrintDiagnostic(EscapeText(file.FormatAdvice(is_retraction ? "retract" : "ingest")));
+  }
   if (!failure_) return OkStatus();
   const InputPosition position = failure_->position;
   std::string detail = "Sending the input again is safe: each event is stored once.";

@@ -63,7 +63,7 @@ class IngestReport {
   // Records a failure if every event was rejected, or if a rejection may hide other events.
   void CheckRejections();
   // Returns the failure, if there is one.
-  Status PrintSummary(OutputFormat format) const;
+  Status PrintSummary(OutputFormat format, bool is_retraction) const;
   // The same, but to standard error, because standard output has the events.
   Status PrintDryRunSummary() const;
 

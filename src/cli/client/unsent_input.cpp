@@ -17,13 +17,13 @@ namespace {
 
 struct KindText {
   std::string_view name;
-  std::string_view advice;
+  std::string_view advice;  // {} is the name of the command.
 };
 
 // Indexed by UnsentKind.
 constexpr auto kKindTexts = std::to_array<KindText>({
-    {"rejected", "the rejected events; correct them, and ingest the file"},
-    {"unsent", "the events that were read and not confirmed; ingest it with the same flags"},
+    {"rejected", "the rejected events; correct them, and {} the file"},
+    {"unsent", "the events that were read and not confirmed; {} it with the same flags"},
     {"unparsed", "the text from the first incomplete or unreadable event on; repair it first"},
     {"unverified", "the compressed bytes that no checksum covers; they may be damaged"},
 });
@@ -64,8 +64,9 @@ void PrintLines(UnsentKind kind, std::string_view bytes) {
 
 std::string_view GetKindName(UnsentKind kind) { return kKindTexts[size_t(kind)].name; }
 
-std::string UnsentFile::FormatAdvice() const {
-  return fmt::format("{} has {}", path, kKindTexts[size_t(kind)].advice);
+std::string UnsentFile::FormatAdvice(std::string_view command_name) const {
+  return fmt::format("{} has {}", path,
+                     fmt::format(fmt::runtime(kKindTexts[size_t(kind)].advice), command_name));
 }
 
 UnsentInputWriter::UnsentInputWriter(std::string directory)

@@ -28,7 +28,7 @@ struct UnsentFile {
   std::string path;
 
   // Says what the file has, and what to do with it.
-  std::string FormatAdvice() const;
+  std::string FormatAdvice(std::string_view command_name) const;
 };
 
 // Creates a file for each input and kind at its first bytes. If a directory fails, it continues in

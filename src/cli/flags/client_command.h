@@ -35,6 +35,8 @@ CLI::App& AddClientCommand(CommandSet& commands, const std::string& name,
   return command;
 }
 
+void AddPartitionFlag(CLI::App& command, std::string& partition);
+
 struct SubmitOptions;
 
 // Adds the flags of a command that starts an operation.

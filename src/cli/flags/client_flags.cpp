@@ -144,11 +144,7 @@ void AddReadCommands(CommandSet& commands) {
   auto& export_options = commands.CreateOptions<ExportOptions>();
   CLI::App& export_command = AddClientCommand(commands, "export", "Write every event as NDJSON",
                                               export_options, RunExport);
-  export_command
-      .add_option("--partition", export_options.partition,
-                  "I/N: only the I-th of N disjoint sets of shipments, from 0")
-      ->check(CLI::Validator(
-          [](const std::string& text) { return text.empty() ? "expected I/N" : ""; }, ""));
+  AddPartitionFlag(export_command, export_options.partition);
   AddReadFlags(export_command, export_options.read);
 }
 
@@ -207,6 +203,14 @@ void AddBenchCommand(CommandSet& commands) {
 }
 
 }  // namespace
+
+void AddPartitionFlag(CLI::App& command, std::string& partition) {
+  command
+      .add_option("--partition", partition,
+                  "I/N: only the I-th of N disjoint sets of shipments, from 0")
+      ->check(CLI::Validator(
+          [](const std::string& text) { return text.empty() ? "expected I/N" : ""; }, ""));
+}
 
 void AddClientCommands(CommandSet& commands) {
   AddIngestCommand(commands);

@@ -188,6 +188,7 @@ int RunCommandLine(int argument_count, const char* const* arguments) {
   CommandSet commands;
   AddLocalCommands(commands);
   AddClientCommands(commands);
+  AddChangeCommands(commands);
   AddServerCommands(commands);
   AddEtcdCommands(commands);
   AddCertsCommands(commands);

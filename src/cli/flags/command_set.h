@@ -84,5 +84,6 @@ void AddBackupCommands(CommandSet& commands);
 void AddKeyCommands(CommandSet& commands);
 void AddLocalCommands(CommandSet& commands);
 void AddClientCommands(CommandSet& commands);
+void AddChangeCommands(CommandSet& commands);
 
 }  // namespace waybill

@@ -43,8 +43,6 @@ void AddInputFlags(CLI::App& command, IngestOptions& options) {
   command.callback([files, brokers] {
     if (files->empty() && brokers->empty()) throw CLI::RequiredError("files");
   });
-  command.add_option("--mapping", options.mapping_path, "TOML file that maps payloads to events")
-      ->check(CheckNotEmpty);
   command
       .add_flag("--dry-run", options.is_dry_run, "Print the events as NDJSON, and store nothing")
       ->excludes("--checkpoint");
@@ -57,6 +55,12 @@ void AddIngestCommand(CommandSet& commands) {
   CLI::App& command = AddClientCommand(
       commands, "ingest", "Save the events of files, a pipe or a topic", options, RunIngest);
   AddInputFlags(command, options);
+  AddBatchFlags(command, options);
+}
+
+void AddBatchFlags(CLI::App& command, IngestOptions& options) {
+  command.add_option("--mapping", options.mapping_path, "TOML file that maps payloads to events")
+      ->check(CheckNotEmpty);
   command
       .add_option("--format", options.format_name, "By default, from the extension or the contents")
       ->check(CLI::IsMember({"ndjson", "json", "csv"}));

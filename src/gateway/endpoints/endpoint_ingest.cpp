@@ -2,6 +2,8 @@
 
 #include "common/hash.h"
 #include "common/large_buffer.h"
+#include "common/log.h"
+#include "event/erasure.h"
 #include "event/input/batch_parser.h"
 #include "gateway/cursor.h"
 #include "gateway/endpoints.h"
@@ -17,9 +19,19 @@ constexpr size_t kMaxInlineHashSize = 4 * kMiB;
 // Charged before the first step, whose allocations are not yet known. It bounds the queued jobs.
 constexpr size_t kMinParseJobSize = 256 * kKiB;
 
+constexpr LogMessage kRetractionMessage("retracting events", /*is_audit=*/true);
+
+bool IsRetraction(const EndpointCall& call) {
+  return call.request.target.starts_with(kRetractPath);
+}
+
 StatusOr<BatchOptions> GetBatchOptions(const EndpointCall& call) {
   BatchOptions options;
-  options.cutoff_us = call.router.GetTopology()->GetCutoff();
+  if (IsRetraction(call)) {
+    RETURN_IF_ERROR(call.router.GetTopology()->CheckFeature(kErasureFeature));
+  } else {
+    options.cutoff_us = call.router.GetTopology()->GetCutoff();
+  }
   options.format =
       BatchFormat(std::ranges::find(kBatchMediaTypes, call.media_type) - kBatchMediaTypes);
   options.encoding = call.content_encoding;
@@ -143,6 +155,7 @@ ServerResponse MakeIngestResponse(ClusterId cluster_id, const BatchOptions& opti
       {"inserted", result.inserted_count},
       {"duplicates", result.duplicate_count},
       {"token", FormatToken(cluster_id, result.token_index, result.token_history_id)}};
+  if (result.erased_count > 0) document["erased"] = result.erased_count;
   if (result.uncertain_count > 0) document["uncertain_duplicates"] = result.uncertain_count;
   if (options.should_report_invalid) document["rejected"] = DescribeRejections(batch);
   if (result.error.ok()) return MakeJsonResponse(document);
@@ -185,6 +198,12 @@ EndpointResult IngestEvents(EndpointCall& call) {
       co_await ParseNewEvents(call, std::move(call.request.body), options, reservation);
   LogInvalidEvents(batch);
   if (!batch.ok()) co_return batch.status();
+  if (IsRetraction(call)) {
+    LogInfo(kRetractionMessage, {{"event_count", batch->row_count}});
+    batch->rows =
+        co_await RunOnWorker(call.runtime.workers, Lane::kCompute,
+                             [rows = std::move(batch->rows)] { return MakeRetractionRows(rows); });
+  }
   CO_RETURN_IF_ERROR(ReserveBatchMemory(*reservation, batch->GetMemorySize()));
   if (options.time_zone && !batch->local_times.IsEmpty()) {
     CO_RETURN_IF_ERROR(co_await call.router.GetZoneVerifier().CheckLocalTimes(*options.time_zone,
@@ -197,7 +216,7 @@ EndpointResult IngestEvents(EndpointCall& call) {
     result = co_await call.router.WriteRows(std::move(batch->rows), {}, request_digest);
   }
   if (result.was_refused) co_return result.error;
-  CountEvents(*batch, result, call.metrics);
+  if (!IsRetraction(call)) CountEvents(*batch, result, call.metrics);
   const TimePoint confirmation_time = result.last_confirmation_time;
   ServerResponse response = MakeIngestResponse(call.cluster_id, options, *batch, std::move(result));
   if (confirmation_time != TimePoint::max()) response.confirmation_time = confirmation_time;

@@ -16,7 +16,6 @@ namespace {
 
 constexpr uint32_t kDefaultTimelineLimit = 1'000;
 constexpr uint32_t kMaxTimelineLimit = 10'000;
-constexpr int kMaxLatestIdCount = 1'000;
 
 Status LoadTimelineRequest(const EndpointCall& call, proto::TimelineRequest& request) {
   ASSIGN_OR_RETURN(*request.mutable_shipment_id(),
@@ -84,32 +83,6 @@ StatusOr<ServerResponse> RenderTimeline(const EndpointCall& call,
 // The requested shipments, each with its last event once that is known.
 using LatestRows = std::map<std::string, std::optional<RowView>, std::less<>>;
 
-StatusOr<LatestRows> ReadShipmentIds(EndpointCall& call) {
-  JsonReader reader;
-  std::optional<LatestRows> shipments;
-  int id_count = 0;
-  const auto read_id = [&](JsonValue& element) {
-    if (++id_count > kMaxLatestIdCount) {
-      return MakeError(StatusCode::kOutOfRange, "the limit is {} ids", kMaxLatestIdCount);
-    }
-    std::string_view shipment_id;
-    if (const Status status = ReadShipmentId(reader, element, shipment_id); !status.ok()) {
-      return AddContext(status, fmt::format("index {}", id_count - 1));
-    }
-    shipments->emplace(shipment_id, std::nullopt);
-    return OkStatus();
-  };
-  RETURN_IF_ERROR(
-      ReadJsonBody(call, reader, {"shipment_ids"}, [&](std::string_view, JsonValue& value) {
-        shipments.emplace();
-        return reader.ReadElements(value, read_id);
-      }));
-  if (!shipments) {
-    return MakeError(StatusCode::kInvalidArgument, "member \"shipment_ids\" is required");
-  }
-  return std::move(*shipments);
-}
-
 StatusOr<ServerResponse> RenderLatest(LatestRows shipments, std::string_view row_bytes) {
   ASSIGN_OR_RETURN(const std::vector<RowView> rows, ParseResponseRows(row_bytes));
   for (const RowView row : rows) {
@@ -140,7 +113,9 @@ EndpointResult ReadShipmentEvents(EndpointCall& call) {
 }
 
 EndpointResult ReadLatestEvents(EndpointCall& call) {
-  CO_ASSIGN_OR_RETURN(LatestRows shipments, ReadShipmentIds(call));
+  LatestRows shipments;
+  CO_RETURN_IF_ERROR(
+      ReadShipmentIds(call, [&](std::string_view id) { shipments.emplace(id, std::nullopt); }));
   proto::LatestRequest request;
   CO_RETURN_IF_ERROR(LoadReadOptions(call, *request.mutable_options()));
   if (!request.options().has_time_range()) {

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "replica/write/erased_row_check.h"
+
 namespace waybill {
 namespace {
 
@@ -67,12 +69,14 @@ Task<Status> DuplicateChecker::CheckBatch(std::shared_ptr<RowBatch> batch,
   }
 }
 
-Task<StatusOr<CandidateParts>> DuplicateChecker::WaitForCandidates(const RowBatch& batch,
+Task<StatusOr<CandidateParts>> DuplicateChecker::WaitForCandidates(RowBatch& batch,
                                                                    LogIndex checked_version) {
   StatusOr<CandidateParts> candidates;
   co_await state_.GetChangeSignal().WaitUntil(
       context_.runtime.clock, context_.GetTime() + kMissingPartTimeout, [&] {
-        candidates = batch.SelectCandidates(state_.GetIndex(), checked_version);
+        const Status status = DropErasedRows(state_, batch);
+        candidates =
+            status.ok() ? batch.SelectCandidates(state_.GetIndex(), checked_version) : status;
         return candidates.ok();
       });
   // Another writer would lack an unavailable part too.
@@ -141,6 +145,7 @@ Status DuplicateChecker::CheckWriterRole() {
 
 bool DuplicateChecker::RecheckBatch(RowBatch& batch, LogIndex& checked_version) {
   if (checked_version < state_.GetManifest().GetHeadVersion()) {
+    if (!DropErasedRows(state_, batch).ok()) return false;
     const auto candidates = batch.SelectCandidates(state_.GetIndex(), checked_version);
     if (!candidates.ok()) return false;
     for (const VisiblePart& part : candidates->parts) {

@@ -32,7 +32,7 @@ class DuplicateChecker {
     AdmissionQueue::Ticket ticket;  // Only the event loop uses it.
   };
 
-  Task<StatusOr<CandidateParts>> WaitForCandidates(const RowBatch& batch, LogIndex checked_version);
+  Task<StatusOr<CandidateParts>> WaitForCandidates(RowBatch& batch, LogIndex checked_version);
   void CheckCachedParts(RowBatch& batch, std::vector<VisiblePart>& parts) const;
   Task<> RunJob(Lane lane, std::shared_ptr<Job> job, std::shared_ptr<RowBatch> batch,
                 std::vector<VisiblePart> parts);

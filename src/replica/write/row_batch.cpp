@@ -180,6 +180,23 @@ Status RowBatch::RemoveStoredRows(const Part& part, ReadMode mode,
   return OkStatus();
 }
 
+void RowBatch::RemoveErasedRows(const PartErasures& erasures) {
+  const auto is_erased = [&erasures](RowView row) { return erasures.CoversRow(row); };
+  size_t kept_count = 0;
+  for (size_t index = 0; index < rows_.size(); ++index) {
+    if (is_erased(rows_[index])) continue;
+    rows_[kept_count] = rows_[index];
+    digests_[kept_count++] = digests_[index];
+  }
+  if (kept_count == rows_.size()) return;
+  rows_.resize(kept_count);
+  digests_.resize(kept_count);
+  for (Segment& segment : segments_) segment.erased_row_count = 0;
+  for (const RowView row : SplitRows(bytes_)) {
+    segments_[FindSegmentIndex(row)].erased_row_count += is_erased(row);
+  }
+}
+
 bool RowBatch::HasRowIn(const Part& part) const {
   std::vector<uint32_t> indexes;
   return !part.FindRows(rows_, digests_, ReadMode::kCachedOnly, indexes).ok() || !indexes.empty();

@@ -27,6 +27,7 @@ class RowBatch {
     size_t end_offset = 0;
     size_t input_row_count = 0;
     size_t distinct_row_count = 0;
+    size_t erased_row_count = 0;  // Of the input rows. RemoveErasedRows sets it.
   };
 
   // Checks, sorts and deduplicates the concatenated rows, which must lie within hash_range.
@@ -61,6 +62,7 @@ class RowBatch {
   // on_progress is called after each bounded amount of work.
   Status RemoveStoredRows(
       const Part& part, ReadMode mode, absl::FunctionRef<void()> on_progress = [] {});
+  void RemoveErasedRows(const PartErasures& erasures);
   // part is memory-backed.
   bool HasRowIn(const Part& part) const;
 

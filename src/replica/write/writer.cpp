@@ -236,6 +236,7 @@ void Writer::FillCounts(const RowBatch::Segment& segment, uint64_t inserted_coun
   response.set_inserted_count(
       std::min<uint64_t>(inserted_count + earlier_count, segment.input_row_count));
   response.set_duplicate_count(segment.input_row_count - response.inserted_count());
+  response.set_erased_count(std::min(segment.erased_row_count, response.duplicate_count()));
   response.set_earlier_inserted_count(earlier_count);
   if (response.duplicate_count() > 0 && context_.topology->HasFeature(kReceiptHistoryFeature)) {
     response.set_receipt_history_us(receipt.history / 1us);

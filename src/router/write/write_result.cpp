@@ -40,6 +40,7 @@ void WriteResult::AddResponse(const proto::WriteResponse& response, const Attemp
     repeated_count += response.inserted_count();
   }
   duplicate_count += response.duplicate_count();
+  erased_count += response.erased_count();
   if (MayHaveLostReceipt(response, history)) uncertain_count += response.duplicate_count();
   has_client_writes |= response.has_client_writes();
   AddToken(response.version(), response.history_id(), *this);
@@ -55,6 +56,7 @@ void WriteResult::AddResult(const WriteResult& other) {
   repeated_count += other.repeated_count;
   duplicate_count += other.duplicate_count;
   uncertain_count += other.uncertain_count;
+  erased_count += other.erased_count;
   has_client_writes |= other.has_client_writes;
   AddToken(other.token_index, other.token_history_id, *this);
   AddError(other.error);

@@ -1,0 +1,208 @@
+#include "repair/erasure_purge.h"
+
+#include <algorithm>
+
+#include "repair/quarantine_erasure.h"
+#include "router/erasure_methods.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration kMaxProgressDelay = 1s;
+constexpr Duration kPollInterval = 100ms;
+// A job ends this long after the last request for it.
+constexpr Duration kJobLifetime = 1min;
+constexpr size_t kMaxJobCount = 64;
+constexpr int kMaxFailureCount = 100;
+
+bool IsLivePart(const NodeContext& context, PartId id) {
+  return std::ranges::any_of(context.shard_states, [id](const ShardState* state) {
+    return !state->IsRetired() && state->GetIndex().FindPart(id) != nullptr;
+  });
+}
+
+// The parts with bytes outside the quarantine that no manifest lists, in id order.
+std::vector<PartId> ListUnlistedParts(const NodeContext& context) {
+  std::vector<PartId> ids = context.store.ListParts();
+  std::ranges::copy(context.store.ListScheduledRemovals(), std::back_inserter(ids));
+  for (const auto& [id, size] : context.transfers->GetPartialFiles()) ids.push_back(id);
+  std::erase_if(ids, [&](PartId id) { return IsLivePart(context, id); });
+  std::ranges::sort(ids);
+  return ids;
+}
+
+Status MakeWaitError(size_t count, std::string_view activity) {
+  if (count == 0) return OkStatus();
+  return MakeError(StatusCode::kUnavailable, "{} {}", count, activity);
+}
+
+}  // namespace
+
+void ErasurePurgeService::AddMethods(RpcServer& server) {
+  server.AddMethod(kPurgeErasedRowsMethod,
+                   std::bind_front(&ErasurePurgeService::HandlePurge, this));
+  server.AddMethod(kFindErasedRowsMethod,
+                   std::bind_front(&ErasurePurgeService::HandleFindErasedRows, this));
+}
+
+Task<StatusOr<proto::FindErasedRowsResponse>> ErasurePurgeService::HandleFindErasedRows(
+    proto::FindErasedRowsRequest request) {
+  const HashRange hash_range = FromProto(request.hash_range());
+  CO_ASSIGN_OR_RETURN(const std::vector<RowView> rows, ParseRows(request.rows()));
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, replicas_.FindReplica(hash_range));
+  proto::ReadOptions options;
+  options.set_consistency(proto::CONSISTENCY_STRONG);
+  CO_RETURN_IF_ERROR(co_await replica->WaitUntilFresh(options));
+  CO_ASSIGN_OR_RETURN(const auto erasures, replica->GetState().GetErasures(hash_range));
+  proto::FindErasedRowsResponse response;
+  for (size_t index = 0; erasures != nullptr && index < rows.size(); ++index) {
+    if (erasures->CoversRow(rows[index])) response.add_indexes(index);
+  }
+  co_return response;
+}
+
+Task<StatusOr<proto::PurgeErasedRowsResponse>> ErasurePurgeService::HandlePurge(
+    proto::PurgeErasedRowsRequest request) {
+  proto::PurgeErasedRowsResponse response;
+  if (context_ == nullptr || !replicas_.CheckServing().ok()) {
+    response.set_activity("the node is starting or stopping");
+    co_return response;
+  }
+  const TimePoint now = context_->GetTime();
+  std::erase_if(jobs_, [now](const auto& job) { return job->request_time < now - kJobLifetime; });
+  auto found = std::ranges::find_if(jobs_, [&](const auto& job) {
+    return job->request.job_id() == request.job_id() &&
+           job->request.should_remove_copies() == request.should_remove_copies();
+  });
+  if (found == jobs_.end()) {
+    const auto is_running = [](const auto& job) { return !job->progress.activity().empty(); };
+    if (size_t(std::ranges::count_if(jobs_, is_running)) >= kMaxJobCount) {
+      response.set_activity(fmt::format("the node is running {} other purges", kMaxJobCount));
+      co_return response;
+    }
+    found = jobs_.insert(jobs_.end(), std::make_shared<Job>(request));
+    (*found)->request_time = now;
+    (*found)->progress.set_activity("checking the parts");
+    tasks_.Spawn(RunJob(*found));
+  }
+  const std::shared_ptr<Job> job = *found;
+  job->request_time = now;
+  co_await job->finished.WaitUntil(context_->runtime.clock, now + kMaxProgressDelay,
+                                   [&job] { return job->progress.activity().empty(); });
+  co_return job->progress;
+}
+
+Task<> ErasurePurgeService::RunJob(std::shared_ptr<Job> job) {
+  Status status = co_await WaitForManifests(*job);
+  if (status.ok()) status = co_await WaitForUnlistedParts(*job);
+  ErasureVersions versions;  // Later erasures must not prolong the job.
+  if (status.ok() && job->request.should_remove_copies()) {
+    status = co_await RemoveCopies(*job);
+  } else if (status.ok()) {
+    status = co_await RepeatStep(*job, [&] { return PurgeLiveParts(versions); });
+  }
+  if (status.ok()) job->progress.clear_activity();
+  job->finished.NotifyAll();
+  if (status.ok() && !job->request.should_remove_copies()) co_await PurgeForPeers(*job);
+}
+
+Task<> ErasurePurgeService::PurgeForPeers(const Job& job) {
+  const auto is_second_stage = [&job](const auto& other) {
+    return other->request.job_id() == job.request.job_id() && other->request.should_remove_copies();
+  };
+  while (true) {
+    co_await SleepFor(context_->runtime.clock, kMaxProgressDelay);
+    if (job.request_time < context_->GetTime() - kJobLifetime) co_return;
+    if (std::ranges::any_of(jobs_, is_second_stage)) co_return;
+    ErasureVersions versions;
+    (co_await PurgeLiveParts(versions)).IgnoreError();  // The peers report what remains.
+  }
+}
+
+Task<Status> ErasurePurgeService::RepeatStep(Job& job, std::function<Task<Status>()> step) {
+  for (Status status; !(status = co_await step()).ok();) {
+    job.progress.mutable_activity()->assign(GetMessage(status));
+    if (job.request_time < context_->GetTime() - kJobLifetime) co_return status;
+    co_await SleepFor(context_->runtime.clock, kPollInterval);
+  }
+  co_return OkStatus();
+}
+
+Task<Status> ErasurePurgeService::WaitForManifests(Job& job) {
+  const TimePoint start_time = context_->GetTime();
+  co_return co_await RepeatStep(job, [&]() -> Task<Status> {
+    replicas_.RequestSync();
+    const auto is_outdated = [start_time](const ShardState* state) {
+      return state->GetCurrentTime() <= start_time;
+    };
+    co_return MakeWaitError(std::ranges::count_if(replicas_.ListStates(), is_outdated),
+                            "replicas wait for a coordinator");
+  });
+}
+
+Task<Status> ErasurePurgeService::WaitForUnlistedParts(Job& job) {
+  std::vector<PartId> ids = ListUnlistedParts(*context_);
+  co_return co_await RepeatStep(job, [&]() -> Task<Status> {
+    const std::vector<PartId> current_ids = ListUnlistedParts(*context_);
+    std::erase_if(ids, [&](PartId id) { return !std::ranges::binary_search(current_ids, id); });
+    co_return MakeWaitError(ids.size(), "unlisted parts wait for their removal");
+  });
+}
+
+// A replica that does not serve loses its erased rows with the manifest that the others produce.
+Task<Status> ErasurePurgeService::PurgeLiveParts(ErasureVersions& versions) {
+  std::vector<ShardId> shard_ids;
+  for (const ShardState* state : replicas_.ListStates()) {
+    if (!state->IsSeeding()) shard_ids.push_back(state->GetShardId());
+  }
+  // A shard that waits for a peer's merge must not delay one for which a peer waits.
+  Status result;
+  for (const ShardId shard_id : shard_ids) result.Update(co_await PurgeShard(shard_id, versions));
+  co_return result;
+}
+
+Task<Status> ErasurePurgeService::PurgeShard(ShardId shard_id, ErasureVersions& versions) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, replicas_.FindReplica(shard_id));
+  const ShardState& state = replica->GetState();
+  CO_RETURN_IF_ERROR(state.CheckServing());
+  if (state.IsRestoring()) co_return replica->MakeRestoringError();
+  CO_ASSIGN_OR_RETURN(const auto erasures, state.GetErasures(state.GetHashRange()));
+  if (erasures == nullptr) co_return OkStatus();
+  const uint64_t version = versions.try_emplace(shard_id, erasures->GetVersion()).first->second;
+  CO_ASSIGN_OR_RETURN(const size_t part_count,
+                      co_await replica->GetMerger().PurgeErasedRows(version));
+  co_return MakeWaitError(part_count, fmt::format("parts of shard {} wait for a merge", shard_id));
+}
+
+Task<Status> ErasurePurgeService::RemoveCopies(Job& job) {
+  PartStore& store = context_->store;
+  // A recycled segment keeps the bytes of its old records.
+  store.DiscardUsedSegments();
+  CO_RETURN_IF_ERROR(co_await RepeatStep(job, [&]() -> Task<Status> {
+    co_return MakeWaitError(store.SpillDiscardedSegments(), "segments wait for their removal");
+  }));
+  co_return co_await RepeatStep(job, [&] { return PurgeQuarantine(job); });
+}
+
+Task<Status> ErasurePurgeService::PurgeQuarantine(Job& job) {
+  PartStore& store = context_->store;
+  if (!co_await store.WaitForQuarantineMoves(context_->GetTime() + kMaxProgressDelay)) {
+    co_return absl::UnavailableError("parts are being moved to the quarantine");
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<QuarantineEntry> entries,
+                      co_await store.ListQuarantineEntries());
+  job.progress.clear_failures();
+  for (const QuarantineEntry& entry : entries) {
+    job.progress.set_activity(fmt::format("checking the quarantine entry {}", entry.id));
+    const Status status =
+        AddContext(co_await RemoveErasedRows(*context_, replicas_, router_, entry),
+                   "quarantine entry " + entry.id);
+    if (IsRetryable(status)) co_return status;
+    if (!status.ok() && job.progress.failures_size() < kMaxFailureCount) {
+      job.progress.add_failures(std::string(GetMessage(status)));
+    }
+  }
+  co_return OkStatus();
+}
+
+}  // namespace waybill

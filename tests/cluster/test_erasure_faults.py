@@ -1,0 +1,130 @@
+"""No old copy brings an erased event back, and no other event is touched."""
+
+import shutil
+
+import pytest
+
+from harness.backups import get_failure, list_stored_parts
+from harness.cluster import reserve_cluster
+from harness.commands import run_waybill
+from harness.disk_faults import flip_bit
+from harness.erasure import erase_shipments, list_files_with, make_secret_events, retract_events
+from harness.etcd import erase_etcd
+from harness.events import sort_events
+from harness.operations import run_operation
+from harness.retention import save_merged_events
+from harness.single_shard import list_entries
+from harness.snapshots import quarantine_parts
+from harness.waiting import wait_until
+
+
+class Events:
+    """Saves the events of two shipments in one merged part."""
+
+    def __init__(self, cluster):
+        self.shipment, other_events = make_secret_events(10), make_secret_events(10)
+        self.retracted, self.kept = other_events[:3], other_events[3:]
+        self.erased = self.shipment + self.retracted
+        self.shipment_id = self.shipment[0]["shipment_id"]
+        save_merged_events(cluster, self.erased + self.kept)
+
+    def erase(self, api):
+        erase_shipments(api, [self.shipment_id])
+        retract_events(api, self.retracted)
+
+    def assert_erased(self, api):
+        assert api.export_events() == self.kept
+        assert api.save_events(self.erased)["erased"] == len(self.erased)
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    new_cluster.bring_up("--shards", 1)
+    return new_cluster
+
+
+def test_wait_names_an_absent_node_whose_disk_then_returns_nothing(cluster):
+    events = Events(cluster)
+    cluster.run_command("verify")
+    cluster.kill_processes("node-2")
+    events.erase(cluster.get_api())
+    command = ["erase", events.shipment_id, "--wait"]
+    assert "node-2" in cluster.run_command(*command, expected_exit_code=1).stderr
+    assert not list_files_with(cluster.get_data_directory("node-0"), events.erased)
+    cluster.start_processes("node-2")
+    events.assert_erased(cluster.get_api("node-2"))
+    cluster.run_command(*command)
+    assert not list_files_with(cluster.directory, events.erased)
+
+
+def test_erasures_outlive_a_split_a_restart_and_a_recovery(cluster):
+    events = Events(cluster)
+    events.erase(cluster.get_api())
+    run_operation(cluster, "shard", "split", 1)
+    events.assert_erased(cluster.get_api())
+    cluster.run_command("local", "down")
+    cluster.bring_up()
+    events.assert_erased(cluster.get_api())
+    erase_etcd(cluster)
+    cluster.run_command("recover")
+    events.assert_erased(cluster.get_api())
+
+
+def test_quarantine_returns_no_erased_event_and_loses_only_their_bytes(cluster, tmp_path):
+    events = Events(cluster)
+    run_operation(cluster, "backup", tmp_path / "backups")
+    [path] = list_stored_parts(tmp_path / "backups").values()
+    events.erase(cluster.get_api())
+    quarantine_parts(cluster, [path])
+    cluster.run_command("quarantine", "restore")
+    events.assert_erased(cluster.get_api())
+
+    damaged_path = cluster.get_data_directory("node-1") / "quarantine" / "damaged.data"
+    flip_bit(shutil.copy(path, damaged_path), 100)
+    command = ["erase", events.shipment_id, "--wait"]
+    error = cluster.run_command(*command, expected_exit_code=1).stderr
+    assert "node-1: quarantine entry damaged: cannot be decoded" in error
+    assert list_files_with(cluster.directory, events.erased) == [damaged_path]
+    quarantine_directory = cluster.get_data_directory("node-0") / "quarantine"
+    assert all(list_files_with(quarantine_directory, [event]) for event in events.kept)
+    cluster.run_command("quarantine", "purge", "--node=node-1", "--all", "--allow-data-loss")
+    cluster.run_command(*command)
+
+    quarantine_parts(cluster, [path])
+    cluster.run_command("quarantine", "purge", "--all")  # An erased event is not a missing one.
+    wait_until(lambda: not list_entries(cluster), "an empty quarantine")
+
+
+def test_restore_of_an_older_backup_applies_the_erasures_of_a_deleted_one(cluster, tmp_path):
+    events, directory = Events(cluster), tmp_path / "backups"
+    run_operation(cluster, "backup", directory)
+    events.erase(cluster.get_api())
+    name = run_operation(cluster, "backup", directory)["backup"]["name"]
+    run_waybill("backup", "delete", directory, name, "--yes")
+    with reserve_cluster(tmp_path / "target") as target:
+        target.bring_up("--shards", 2)
+        api = target.get_api()
+        own_events = [events.shipment[0], events.retracted[0]]
+        api.save_events(own_events)
+        counts = run_operation(target, "restore", directory)["restore"]
+        assert (counts["inserted"], counts["duplicates"]) == (len(events.kept), len(events.erased))
+        assert sort_events(api.export_events()) == sort_events(events.kept + own_events)
+        assert api.save_events(events.retracted)["erased"] == len(events.retracted) - 1
+        assert not list_files_with(target.directory, events.shipment[1:] + events.retracted[1:])
+
+
+def test_restore_keeps_the_erasures_and_refuses_a_damaged_record_of_them(cluster, tmp_path):
+    events, directory = Events(cluster), tmp_path / "backups"
+    events.erase(cluster.get_api())
+    for _ in range(2):
+        run_operation(cluster, "backup", directory)
+    [path] = (directory / "erasures").iterdir()
+    flip_bit(path, 40)
+    result = run_waybill("backup", "verify", directory, expected_exit_code=1)
+    assert path.name in result.stdout + result.stderr
+    with reserve_cluster(tmp_path / "target") as target:
+        target.bring_up("--shards", 1)
+        assert path.name in get_failure(target, "restore", directory)
+        path.unlink()  # The backup's own parts have them too.
+        run_operation(target, "restore", directory)
+        events.assert_erased(target.get_api())
