@@ -8,6 +8,7 @@
 #include "backup/backup_catalog.h"
 #include "backup/backup_deletion.h"
 #include "backup/backup_reader.h"
+#include "backup/recorded_erasures.h"
 #include "simulation/cluster/phases.h"
 #include "storage/layout.h"
 
@@ -175,10 +176,16 @@ class BackupPhase {
       run_.verdict.ReportSafetyViolation("backup", "{} has succeeded, but {}", name,
                                          contents.error);
     }
+    // Without the manifests, it returns those that outlive the backup.
+    const std::string erasure_rows =
+        LoadErasures(BackupDirectory::Open(disk_, kBackupPath).value(), name, {}, {}).value_or("");
+    std::set<const ModelEvent*> erasures;
+    for (const RowView row : SplitRows(erasure_rows)) erasures.insert(run_.model.FindEvent(row));
     for (const ModelEvent* event : expected_events) {
       const bool may_be_omitted =
-          run_.model.HasExpired(*event) && event->GetRow().GetTime() < start_cutoff_us_;
-      if (contents.events.contains(event) || may_be_omitted) continue;
+          (run_.model.HasExpired(*event) && event->GetRow().GetTime() < start_cutoff_us_) ||
+          event->IsErased() || event->IsExpiredErasure(start_cutoff_us_);
+      if (contents.events.contains(event) || erasures.contains(event) || may_be_omitted) continue;
       run_.verdict.ReportSafetyViolation("backup", "{} lacks {}", name, event->Describe());
     }
     is_latest_intact_ = true;

@@ -18,6 +18,27 @@ EventList EventGenerator::DrawBatch() {
   return batch;
 }
 
+EventList EventGenerator::DrawErasures() {
+  EventList batch;
+  for (int64_t count = random_.DrawInteger(1, 4); count > 0; --count) {
+    // It may be new, and so be sent after its erasure, or in the same batch.
+    ModelEvent& event =
+        model_.GetEvents().empty() || random_.DrawBool(0.2) ? DrawEvent() : DrawExistingEvent();
+    const RowView row = event.GetRow();
+    if (IsErasureRow(row) || random_.DrawBool(0.1)) batch.push_back(&event);
+    if (IsErasureRow(row)) continue;
+    Erasure erasure = Erasure::MakeRetraction(row);
+    if (random_.DrawBool(0.3)) {
+      erasure = {.shipment_id = row.GetShipmentId(),
+                 .time_range = {.last = row.GetTime() + random_.DrawInteger(-1, 1)}};
+      if (random_.DrawBool(0.7))
+        erasure.time_range.first = erasure.time_range.last - random_.DrawInteger(0, 500'000);
+    }
+    batch.push_back(&model_.AddErasure(erasure));
+  }
+  return batch;
+}
+
 ModelEvent& EventGenerator::CreateEventAt(HashRange hash_range, int64_t time_us) {
   uint64_t number = random_.DrawIndex(options_.shipment_count);
   while (!hash_range.Contains(HashShipmentId(MakeShipmentId(number)))) ++number;
@@ -48,7 +69,7 @@ ModelEvent& EventGenerator::DrawEvent() {
     if (random_.DrawBool(options_.resend_probability)) return DrawExistingEvent();
     if (random_.DrawBool(0.1)) {
       const RowView tied_row = DrawExistingEvent().GetRow();
-      return CreateEvent(tied_row.GetShipmentId(), tied_row.GetTime());
+      if (!IsErasureRow(tied_row)) return CreateEvent(tied_row.GetShipmentId(), tied_row.GetTime());
     }
   }
   const std::string shipment_id = DrawShipmentId();

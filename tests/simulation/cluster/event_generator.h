@@ -16,6 +16,8 @@ class EventGenerator {
       : world_(world), random_(world.GetRandom()), options_(options), model_(model) {}
 
   EventList DrawBatch();
+  // Erasures and retractions, with a few of their events.
+  EventList DrawErasures();
   // The event is not below the present cutoff.
   ModelEvent& CreateEventInRange(HashRange hash_range) {
     return CreateEventAt(hash_range, std::max(DrawEventTime(), model_.GetIngestCutoff()));

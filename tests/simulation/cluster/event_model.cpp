@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "part/erasure_set.h"
 #include "part/row_order.h"
 
 namespace waybill {
@@ -21,7 +22,23 @@ void InsertIntoTimeline(const ModelEvent& event, std::vector<const ModelEvent*>&
   timeline.insert(std::ranges::lower_bound(timeline, &event, IsEarlier), &event);
 }
 
+// Independent of ErasureSet.
+void LinkErasure(const ModelEvent& candidate, ModelEvent& event) {
+  const RowView row = event.GetRow();
+  const std::optional<Erasure> erasure = ParseErasureRow(candidate.GetRow());
+  if (erasure && erasure->time_range.Contains(row.GetTime()) &&
+      (erasure->kind == Erasure::Kind::kErase ||
+       erasure->event_digest == row.ComputeTieBreaker())) {
+    event.erasures.push_back(&candidate);
+  }
+}
+
 }  // namespace
+
+bool ModelEvent::IsExpiredErasure(int64_t cutoff_us) const {
+  const std::optional<Erasure> erasure = ParseErasureRow(GetRow());
+  return erasure && IsErasureExpired(erasure->time_range.last, cutoff_us);
+}
 
 std::string DescribeRow(RowView row) {
   const RowFields fields = row.DecodeFields();
@@ -42,12 +59,21 @@ ModelEvent& EventModel::AddEvent(const RowFields& fields) {
   ordered_events_.emplace(event.GetRow(), &event);
   auto& timeline = timelines_[std::string(fields.shipment_id)];
   for (const ModelEvent* other : timeline) {
+    LinkErasure(*other, event);
+    LinkErasure(event, events_[other->index]);
     if (other->acknowledgements.empty()) continue;
     event.min_order_version =
         std::max(event.min_order_version, int64_t(other->stamp.order_version) + 1);
   }
   InsertIntoTimeline(event, timeline);
   return event;
+}
+
+ModelEvent& EventModel::AddErasure(const Erasure& erasure) {
+  std::string bytes;
+  AppendErasureRow(erasure, bytes);
+  ModelEvent* const event = FindEvent(RowView(bytes.data()));
+  return event != nullptr ? *event : AddEvent(RowView(bytes.data()).DecodeFields());
 }
 
 std::vector<const ModelEvent*> ListEvents(const OrderedEvents& events, bool has_timeline_order) {

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <set>
@@ -10,6 +11,7 @@
 
 #include "common/ids.h"
 #include "common/range.h"
+#include "event/erasure.h"
 #include "part/row_stamp.h"
 #include "runtime/clock.h"
 
@@ -23,6 +25,10 @@ struct Acknowledgement {
 struct ModelEvent {
   RowView GetRow() const { return RowView(bytes.data()); }
   bool IsCommitted() const { return commit_version != 0; }
+  // Whether an erasure that covers it has committed.
+  bool IsErased() const { return std::ranges::any_of(erasures, &ModelEvent::IsCommitted); }
+  // Whether it is an erasure that a merge under cutoff_us may drop.
+  bool IsExpiredErasure(int64_t cutoff_us) const;
   std::string Describe() const;
 
   size_t index = 0;  // In EventModel::GetEvents.
@@ -35,7 +41,9 @@ struct ModelEvent {
   std::set<uint64_t> earlier_epoch_versions;  // Those from before the last recovery.
   // Above those of the shipment's events that were acknowledged before it was created.
   int64_t min_order_version = 0;
-  int visible_entry_count = 0;   // Meaningless once the event has expired.
+  int visible_entry_count = 0;  // Meaningless once EventModel::MayBeRemoved.
+  // The sent erasures that cover it. Each is in the model as an event at kErasureTime.
+  std::vector<const ModelEvent*> erasures;
   std::vector<PartId> part_ids;  // Every committed part that has contained it, oldest first.
 };
 
@@ -56,6 +64,8 @@ std::vector<const ModelEvent*> ListEvents(const OrderedEvents& events, bool has_
 class EventModel {
  public:
   ModelEvent& AddEvent(const RowFields& fields);
+  // Returns the earlier one if it is equal.
+  ModelEvent& AddErasure(const Erasure& erasure);
   // Null if no client sent row.
   ModelEvent* FindEvent(RowView row) const;
 
@@ -75,6 +85,10 @@ class EventModel {
   // The first one that covers event, or null. The pointer is valid until the next AddExpiry.
   const Expiry* FindExpiry(const ModelEvent& event) const;
   bool HasExpired(const ModelEvent& event) const { return FindExpiry(event) != nullptr; }
+  // Whether the cluster need not keep event.
+  bool MayBeRemoved(const ModelEvent& event) const {
+    return HasExpired(event) || event.IsErased() || event.IsExpiredErasure(ingest_cutoff_us_);
+  }
 
  private:
   std::deque<ModelEvent> events_;

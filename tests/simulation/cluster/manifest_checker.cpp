@@ -140,7 +140,7 @@ void ManifestChecker::FinishRestore(ReplicaId replica_id) {
   if (IsRecovering()) return;
   for (const ModelEvent& event : model_.GetEvents()) {
     if (event.acknowledgements.empty() || event.visible_entry_count == 1 ||
-        model_.HasExpired(event))
+        model_.MayBeRemoved(event))
       continue;
     verdict_.ReportSafetyViolation("log loss", "a recovery has finished without {}",
                                    event.Describe());
@@ -183,6 +183,11 @@ void ManifestChecker::ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit)
   EventList changed_events;
   const auto change_visibility = [&](const CommittedPart& part, int change) {
     for (ModelEvent* event : part.events) {
+      if (change < 0 && event->IsErased()) world_.IncrementCounter("erasure.merged_event");
+      // An erasure has its effect also if it has expired.
+      if (change > 0 && IsErasureRow(event->GetRow()) && !event->IsCommitted()) {
+        event->commit_version = log_index_;
+      }
       if (!shard.IsEventVisible(*event)) continue;
       event->visible_entry_count += change;
       changed_events.push_back(event);
@@ -222,11 +227,13 @@ void ManifestChecker::ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit)
     if (part->entry.part.hash_range != shard.hash_range) world_.IncrementCounter("merge.slice");
   }
   for (ModelEvent* event : changed_events) {
-    if (event->visible_entry_count != 1) {
+    if (!event->IsCommitted()) event->commit_version = log_index_;
+  }
+  for (const ModelEvent* event : changed_events) {
+    if (event->visible_entry_count != 1 && !event->IsErased()) {
       verdict_.ReportSafetyViolation("exactly once", "version {:#x} has {} entries with {}",
                                      log_index_, event->visible_entry_count, event->Describe());
     }
-    if (!event->IsCommitted()) event->commit_version = log_index_;
   }
   if (edit.has_head() && shard.writer != nullptr &&
       (edit.added().empty() || edit.added(0).time_range().first() < shard.cutoff_us)) {
@@ -239,6 +246,7 @@ void ManifestChecker::ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit)
 }
 
 void ManifestChecker::ApplyAcceptedLoss(ShardModel& shard, const proto::ShardEdit& edit) {
+  may_invalidate_feed_ = true;
   const auto removed = shard.live_parts.extract(withheld_part_);
   const auto is_withheld = [this](const proto::PartId& id) {
     return FromProto(id) == withheld_part_;

@@ -56,7 +56,9 @@ class ManifestChecker {
   std::optional<std::string> FindPendingExpiry() const;
 
   // From now until a recovery starts an epoch, no commit may succeed.
-  void RecordLogLoss() { is_log_lost_ = true; }
+  void RecordLogLoss() { is_log_lost_ = may_invalidate_feed_ = true; }
+  // Whether the run has had a fault after which a feed's cursor may be refused.
+  bool MayInvalidateFeed() const { return may_invalidate_feed_; }
   // Whether a recovery has yet to bring back the events of a lost log.
   bool IsRecovering() const { return is_log_lost_ || !restoring_replica_ids_.empty(); }
 
@@ -182,6 +184,7 @@ class ManifestChecker {
   PartId withheld_part_;
   bool has_order_stamps_ = false;
   bool is_log_lost_ = false;
+  bool may_invalidate_feed_ = false;
   std::set<ReplicaId> restoring_replica_ids_;
   LogIndex log_index_ = 0;
   LogIndex membership_version_ = 0;

@@ -36,7 +36,7 @@ void ManifestChecker::CheckEventsAreDurable(const EventList& events, Duration st
   if (last_wipes_.empty() && damaged_copies_.empty()) return;
   std::map<ShardId, ReplicaDisks> disks_by_shard;
   for (const ModelEvent* event : events) {
-    if (model_.HasExpired(*event)) continue;
+    if (model_.MayBeRemoved(*event)) continue;
     const ShardModel& shard = GetShardForHash(event->GetRow().GetHash());
     ReplicaDisks& disks = disks_by_shard[shard.id];
     if (disks.empty()) disks = ReadDisks(shard);

@@ -70,6 +70,11 @@ Task<Status> OperatorClient::RestoreEntry(Server& node, std::string entry_id) {
   co_return OkStatus();
 }
 
+Task<StatusOr<proto::PurgeErasedRowsResponse>> OperatorClient::PurgeErasedRows(
+    Server& node, const proto::PurgeErasedRowsRequest& request) {
+  return rpc_.Call(kPurgeErasedRowsMethod, {node.GetAddress()}, request, kRequestTimeout);
+}
+
 Task<Status> OperatorClient::PurgeEntries(Server& node, std::string entry_id,
                                           bool allows_data_loss) {
   std::string purged_rows;
@@ -91,7 +96,8 @@ Task<Status> OperatorClient::PurgeEntries(Server& node, std::string entry_id,
   if (node.process.GetDisk().GetRestoreCount() != restore_count) co_return OkStatus();
   for (const RowView row : SplitRows(purged_rows)) {
     const ModelEvent* const event = model_.FindEvent(row);
-    if (row.GetTime() < model_.GetIngestCutoff() || (event != nullptr && event->IsCommitted()))
+    if (row.GetTime() < model_.GetIngestCutoff() ||
+        (event != nullptr && (event->IsCommitted() || model_.MayBeRemoved(*event))))
       continue;
     verdict_.ReportSafetyViolation("purge", "{} purged the only copy of {}", node.GetName(),
                                    DescribeRow(row));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "proto/repair.pb.h"
+#include "router/erasure_methods.h"
 #include "rpc/rpc_client.h"
 #include "simulation/cluster/quarantine_checker.h"
 #include "simulation/cluster/replica_checker.h"
@@ -24,6 +25,8 @@ class OperatorClient {
   Task<Status> RestoreEntry(Server& node, std::string entry_id);
   // An empty entry_id selects all entries.
   Task<Status> PurgeEntries(Server& node, std::string entry_id, bool allows_data_loss);
+  Task<StatusOr<proto::PurgeErasedRowsResponse>> PurgeErasedRows(
+      Server& node, const proto::PurgeErasedRowsRequest& request);
 
  private:
   Task<> RunRandomRequests();

@@ -23,7 +23,8 @@ CopiedEvents DrawEvents(SimulationRun& run) {
   CopiedEvents copies;
   for (size_t count = 0; count < kMaxEventCount; ++count) {
     ModelEvent& event = run.model.GetEvents()[run.random.DrawIndex(run.model.GetEvents().size())];
-    if (event.visible_entry_count != 1 || event.GetRow().GetTime() < run.model.GetIngestCutoff()) {
+    if (event.visible_entry_count != 1 || run.model.MayBeRemoved(event) ||
+        event.GetRow().GetTime() < run.model.GetIngestCutoff()) {
       continue;
     }
     const uint64_t version =

@@ -48,5 +48,9 @@ void CheckBackups(SimulationRun& run);
 // In some seeds: a restore, which crashes interrupt, leaves each event with the lower of its stored
 // and its copy's order version.
 void CheckRestoredOrder(SimulationRun& run);
+// The consumer gets every acknowledged change, and stops.
+void CheckFeedCatchesUp(SimulationRun& run);
+// After a purge, no file has the text of an erased event. No step may follow it.
+void CheckErasedBytes(SimulationRun& run);
 
 }  // namespace waybill

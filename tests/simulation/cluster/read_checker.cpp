@@ -16,7 +16,8 @@ ReadChecker::ReadChecker(EventModel& model, Verdict& verdict, const proto::ReadO
     : model_(model),
       verdict_(verdict),
       options_(options),
-      time_range_(options.has_time_range() ? FromProto(options.time_range()) : TimeRange{}),
+      time_range_((options.has_time_range() ? FromProto(options.time_range()) : TimeRange{})
+                      .Intersect({.last = kLastEventTime})),
       start_time_(start_time),
       description_(fmt::format(
           "{} ({}, token_index {:#x}, started at {} us)", std::move(description),
@@ -54,7 +55,7 @@ void ReadChecker::CheckPage(std::vector<const ModelEvent*> scope, bool is_descen
       CheckOmission(*omitted);
       // A page comes from one version of one shard.
       if (event != page.front() && omitted->IsCommitted() &&
-          omitted->commit_version <= page_version && !model_.HasExpired(*omitted)) {
+          omitted->commit_version <= page_version && !model_.MayBeRemoved(*omitted)) {
         verdict_.ReportSafetyViolation("read snapshot", "{} saw version {:#x} and omitted {}",
                                        description_, page_version, omitted->Describe());
       }
@@ -91,7 +92,7 @@ void ReadChecker::CheckCount(uint64_t row_count) {
   for (const ModelEvent& event : model_.GetEvents()) {
     if (IsRequired(event)) ++min_count;
     if (event.IsCommitted() && time_range_.Contains(event.GetRow().GetTime()) &&
-        !IsForbidden(event))
+        !IsForbidden(event) && !IsErased(event))
       ++max_count;
   }
   if (row_count < min_count || row_count > max_count) {
@@ -101,7 +102,16 @@ void ReadChecker::CheckCount(uint64_t row_count) {
 }
 
 bool ReadChecker::IsRequired(const ModelEvent& event) const {
-  if (!time_range_.Contains(event.GetRow().GetTime()) || model_.HasExpired(event)) return false;
+  return time_range_.Contains(event.GetRow().GetTime()) && !model_.MayBeRemoved(event) &&
+         CoversWrite(event);
+}
+
+bool ReadChecker::IsErased(const ModelEvent& event) const {
+  return std::ranges::any_of(event.erasures,
+                             [this](const ModelEvent* erasure) { return CoversWrite(*erasure); });
+}
+
+bool ReadChecker::CoversWrite(const ModelEvent& event) const {
   return std::ranges::any_of(event.acknowledgements, [&](const Acknowledgement& acknowledgement) {
     if (acknowledgement.time >= start_time_) return false;
     return acknowledgement.token_index <= options_.token_index() ||
@@ -131,6 +141,10 @@ std::vector<const ModelEvent*> ReadChecker::ResolveRows(std::string_view rows) {
     const ModelEvent* const event = model_.FindEvent(row);
     if (event != nullptr && IsForbidden(*event)) {
       verdict_.ReportSafetyViolation("expired read", "{} returned {}", description_,
+                                     event->Describe());
+    }
+    if (event != nullptr && IsErased(*event)) {
+      verdict_.ReportSafetyViolation("erased read", "{} returned {}", description_,
                                      event->Describe());
     }
     if (event != nullptr && event->IsCommitted() && time_range_.Contains(row.GetTime())) {

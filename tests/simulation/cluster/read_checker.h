@@ -24,6 +24,9 @@ class ReadChecker {
  private:
   // Whether the consistency level or the token obliges the read to see event.
   bool IsRequired(const ModelEvent& event) const;
+  // The same for an erasure that covers event.
+  bool IsErased(const ModelEvent& event) const;
+  bool CoversWrite(const ModelEvent& event) const;
   // Whether the read's version provably has a cutoff above event.
   bool IsForbidden(const ModelEvent& event) const;
   // Reports each row that the read must not return, and omits it.

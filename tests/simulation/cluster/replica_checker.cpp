@@ -15,7 +15,7 @@ void ReplicaChecker::CheckNoEventIsDeleted() {
     for (size_t index = 0; index < previous.held_versions.size(); ++index) {
       if (previous.held_versions[index] == 0 || current.held_versions[index] != 0) continue;
       const ModelEvent& event = model_.GetEvents()[index];
-      if (model_.HasExpired(event)) continue;
+      if (model_.MayBeRemoved(event)) continue;
       const ReplicaModel* const replica =
           manifest_checker_.GetShardForHash(event.GetRow().GetHash()).FindReplica(*node);
       if (replica == nullptr || replica->IsSeeding() ||
@@ -48,7 +48,7 @@ void ReplicaChecker::CheckNodeIsComplete(const Server& node) {
   const std::vector<LogIndex> held_versions =
       FindHeldEvents(FindDurableParts(node.process.GetDisk()));
   for (const ModelEvent& event : model_.GetEvents()) {
-    if (event.IsCommitted() && held_versions[event.index] == 0 && !model_.HasExpired(event) &&
+    if (event.IsCommitted() && held_versions[event.index] == 0 && !model_.MayBeRemoved(event) &&
         manifest_checker_.GetShardForHash(event.GetRow().GetHash()).HasReplicaOn(node)) {
       verdict_.ReportSafetyViolation("catch-up", "{} is ready without {}", node.GetName(),
                                      event.Describe());

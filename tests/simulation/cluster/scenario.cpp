@@ -222,6 +222,16 @@ Scenario DrawCompleteScenario(Random& random) {
   return AddRetention(random, AddOperations(random, DrawScenario(random)));
 }
 
+Scenario AddChanges(Random& random, Scenario scenario) {
+  scenario.has_feed_consumer = random.DrawBool(0.4);
+  if (!random.DrawBool(0.3)) return scenario;
+  scenario.workload.erasure_probability = random.DrawChoice({0.02, 0.1, 0.3});
+  scenario.node.replica.merge.erasure_purge_interval = random.DrawChoice<Duration>({500ms, 10min});
+  // Its part may hold erasures, whose loss stops every read, or be rewritten meanwhile.
+  std::erase(scenario.faults.phases, Phase::kUnavailablePart);
+  return scenario;
+}
+
 std::string DescribeScenario(const Scenario& scenario) {
   std::vector<std::string_view> fault_names;
   fault_names.reserve(scenario.faults.kinds.size());
@@ -233,13 +243,14 @@ std::string DescribeScenario(const Scenario& scenario) {
       "step_fault_probability={} segment_bytes={} max_segment_part_bytes={} spill_delay_ms={} "
       "insert_merge_delay_ms={} fan_in={} target_part_bytes={} min_day_row_count={} "
       "checkpoint_interval_records={} retained_edits_per_shard={} has_retention={} "
-      "faults=[{}]",
+      "has_feed_consumer={} erasure_probability={} faults=[{}]",
       scenario.shard_count, scenario.node_count, scenario.spare_node_count, scenario.rack_count,
       scenario.operations.actions.size(), scenario.faults.step_fault_probability,
       store.segment_bytes, store.max_segment_part_bytes, store.spill_delay / 1ms,
       merge.insert_merge_delay / 1ms, merge.fan_in, merge.target_part_bytes,
       merge.min_day_row_count, scenario.coordinator.checkpoint_interval_records,
       scenario.coordinator.retained_edits_per_shard, scenario.has_retention,
+      scenario.has_feed_consumer, scenario.workload.erasure_probability,
       fmt::join(fault_names, " "));
 }
 

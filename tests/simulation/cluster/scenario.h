@@ -113,6 +113,7 @@ struct WorkloadOptions {
   double resend_probability = 0;  // For each event of a batch.
   // For each batch: it is also sent through a second node, without waiting for the first.
   double concurrent_retry_probability = 0;
+  double erasure_probability = 0;  // For each batch: it consists of erasures.
 };
 
 struct OperationOptions {
@@ -145,6 +146,7 @@ struct Scenario {
   OperationOptions operations;
   // Whether an operator changes the retention while the clients run.
   bool has_retention = false;
+  bool has_feed_consumer = false;
 };
 
 // The result has no operations.
@@ -154,6 +156,8 @@ Scenario AddOperations(Random& random, Scenario scenario);
 Scenario AddRetention(Random& random, Scenario scenario);
 // Applies the three functions above.
 Scenario DrawCompleteScenario(Random& random);
+// Gives some scenarios erasures, and some a consumer of the feed. Both need cluster version 4.
+Scenario AddChanges(Random& random, Scenario scenario);
 std::string DescribeScenario(const Scenario& scenario);
 
 }  // namespace waybill

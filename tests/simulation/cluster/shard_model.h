@@ -45,7 +45,8 @@ struct ShardModel {
     return hash_range.Contains(event.GetRow().GetHash());
   }
   bool IsEventVisible(const ModelEvent& event) const {
-    return Contains(event) && event.GetRow().GetTime() >= cutoff_us;
+    return Contains(event) && event.GetRow().GetTime() >= cutoff_us && !event.IsErased() &&
+           !event.IsExpiredErasure(cutoff_us);
   }
 
   ShardId id = 0;
@@ -55,7 +56,7 @@ struct ShardModel {
   // The creator of the last insert part, or null.
   Server* writer = nullptr;
   std::vector<ReplicaModel> replicas;
-  // Of each part, the events within hash_range are visible, unless they are below cutoff_us.
+  // Of each part, the events within hash_range are visible, unless they are expired or erased.
   std::map<PartId, const CommittedPart*> live_parts;
 };
 

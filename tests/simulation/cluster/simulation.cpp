@@ -93,15 +93,19 @@ void RunSteps(SimulationRun& run, const std::vector<SimulationStep>& steps) {
 }
 
 SimulationResult RunSimulation(uint64_t seed, bool is_verbose) {
-  return RunScenario(seed, is_verbose, DrawCompleteScenario, [](SimulationRun& run) {
+  const auto draw_scenario = [](Random& random) {
+    return AddChanges(random, DrawCompleteScenario(random));
+  };
+  return RunScenario(seed, is_verbose, draw_scenario, [](SimulationRun& run) {
     StartCluster(run);
+    if (run.scenario.has_feed_consumer) run.feed_consumer.Start();
     RunSteps(run, ListSteps(run.scenario.faults));
     // Only few runs of this case leave a part without a copy, so it needs more than its share.
     if (run.scenario.HasFaults() && run.random.DrawBool(kLostHoldersProbability)) {
       RunSteps(run, {ConvergeReplicas, CheckLogLossWithoutHolders, ConvergeReplicas,
                      CheckFinalContents});
     }
-    RunSteps(run, {CheckRestoredOrder});
+    RunSteps(run, {CheckFeedCatchesUp, CheckRestoredOrder, CheckErasedBytes});
   });
 }
 

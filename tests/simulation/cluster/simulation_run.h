@@ -1,5 +1,6 @@
 #pragma once
 
+#include "simulation/cluster/feed_consumer.h"
 #include "simulation/cluster/operation_client.h"
 #include "simulation/cluster/operator_client.h"
 #include "simulation/cluster/retention_client.h"
@@ -57,6 +58,7 @@ struct SimulationRun {
   QuarantineChecker quarantine_checker;
   OperationChecker operation_checker;
   Workload workload;
+  FeedConsumer feed_consumer{world, cluster, model, manifest_checker, verdict};
   OperationClient operation_client;
   OperatorClient operator_client;
   RetentionClient retention_client;

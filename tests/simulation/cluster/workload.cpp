@@ -110,7 +110,9 @@ Task<> Workload::RunClient(Duration mean_interval, Task<> (Workload::*make_reque
 }
 
 Task<> Workload::RunRandomWrite() {
-  EventList batch = generator_.DrawBatch();
+  const double erasure_probability = scenario_.workload.erasure_probability;
+  const bool is_erasure = erasure_probability > 0 && random_.DrawBool(erasure_probability);
+  EventList batch = is_erasure ? generator_.DrawErasures() : generator_.DrawBatch();
   if (random_.DrawBool(scenario_.workload.concurrent_retry_probability)) {
     const auto max_delay = random_.DrawChoice<Duration>({1ms, 20ms, 300ms});
     requests_.Spawn(WriteAndReadBack(batch, random_.DrawDuration({1us, max_delay})));
@@ -256,6 +258,7 @@ EventList Workload::RecordWriteResult(const EventList& batch, const WriteResult&
         batch.size(), result.inserted_count, result.duplicate_count,
         fmt::join(result.unsaved_indexes, " "), result.error);
   }
+  CheckErasedCount(saved_events, result, start_time);
   for (ModelEvent* event : saved_events) {
     CheckAcknowledgement(*event, result.token_index, start_time);
     event->acknowledgements.push_back({world_.GetElapsedTime(), result.token_index});
@@ -280,6 +283,10 @@ ReadChecker Workload::MakeReadChecker(const proto::ReadOptions& options, std::st
 
 void Workload::CheckAcknowledgement(const ModelEvent& event, LogIndex token_index,
                                     Duration start_time) {
+  const auto is_covered = [token_index](const ModelEvent* erasure) {
+    return erasure->IsCommitted() && erasure->commit_version <= token_index;
+  };
+  if (std::ranges::any_of(event.erasures, is_covered)) return;
   const Expiry* const expiry = model_.FindExpiry(event);
   // An event that was committed after its expiry has no commit_version.
   if (expiry != nullptr && (expiry->time < start_time || !event.IsCommitted())) {
@@ -288,12 +295,33 @@ void Workload::CheckAcknowledgement(const ModelEvent& event, LogIndex token_inde
                                    event.Describe(), expiry->version);
   }
   // A recovery may have yet to bring back an event that an earlier epoch acknowledges late.
-  const bool is_listed = event.visible_entry_count == 1 || expiry != nullptr ||
+  const bool is_listed = event.visible_entry_count == 1 || model_.MayBeRemoved(event) ||
                          GetEpoch(token_index) < GetEpoch(manifest_checker_.GetLogIndex());
   if (!event.IsCommitted() || event.commit_version > token_index || !is_listed) {
     verdict_.ReportSafetyViolation("acknowledgement", "token_index {:#x} does not cover {}",
                                    token_index, event.Describe());
   }
+}
+
+void Workload::CheckErasedCount(const EventList& saved_events, const WriteResult& result,
+                                Duration start_time) {
+  const auto was_acknowledged = [&](const ModelEvent* erasure) {
+    return !erasure->acknowledgements.empty() &&
+           erasure->acknowledgements.front().time < start_time;
+  };
+  uint64_t min_count = 0;
+  uint64_t max_count = 0;
+  for (const ModelEvent* event : saved_events) {
+    // A replaced writer can acknowledge a duplicate from a manifest that lacks the erasure.
+    min_count += !scenario_.HasFaults() && std::ranges::any_of(event->erasures, was_acknowledged);
+    max_count += event->IsErased();
+  }
+  world_.IncrementCounter("erasure.refused_event", result.erased_count);
+  if (result.erased_count >= min_count &&
+      result.erased_count <= std::min(max_count, result.duplicate_count))
+    return;
+  verdict_.ReportSafetyViolation("write result", "erased_count is {}; expected {} to {}",
+                                 result.erased_count, min_count, max_count);
 }
 
 void Workload::RecordCutoffRefusal(const EventList& unsaved_events, const Status& error) {
@@ -310,10 +338,15 @@ void Workload::RecordCutoffRefusal(const EventList& unsaved_events, const Status
 void Workload::CheckInsertedCount() {
   const size_t event_count = model_.GetEvents().size();
   const size_t min_count = std::ranges::count_if(model_.GetEvents(), [&](const ModelEvent& event) {
-    return !refused_event_indexes_.contains(event.index) &&
+    return !refused_event_indexes_.contains(event.index) && !event.IsErased() &&
            (!event.acknowledgements.empty() || !model_.HasExpired(event));
   });
-  if (inserted_count_ >= min_count && inserted_count_ <= event_count) return;
+  // An expired erasure can be inserted any number of times.
+  const bool has_expired_erasure = std::ranges::any_of(model_.GetEvents(), [&](const auto& event) {
+    return event.IsExpiredErasure(model_.GetIngestCutoff());
+  });
+  if (inserted_count_ >= min_count && (inserted_count_ <= event_count || has_expired_erasure))
+    return;
   verdict_.ReportSafetyViolation("write result", "inserted_count totals {}; expected {} to {}",
                                  inserted_count_, min_count, event_count);
 }

@@ -57,6 +57,8 @@ class Workload {
                               Duration start_time);
   ReadChecker MakeReadChecker(const proto::ReadOptions& options, std::string description);
   void CheckAcknowledgement(const ModelEvent& event, LogIndex token_index, Duration start_time);
+  void CheckErasedCount(const EventList& saved_events, const WriteResult& result,
+                        Duration start_time);
   void RecordCutoffRefusal(const EventList& unsaved_events, const Status& error);
   void CheckOutcome(std::string_view name, const Server& node, const Status& status,
                     Duration start_time);
