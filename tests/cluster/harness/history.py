@@ -84,6 +84,30 @@ class Read:
 
 
 @dataclasses.dataclass
+class Erasure:
+    """One attempt to erase a time range of a shipment, or to retract one of its events."""
+
+    shipment_id: str
+    from_time: str = ""
+    to_time: str = ""
+    retracted_event: Event | None = None
+    exchange: Exchange | None = None
+
+    def covers_event(self, event):
+        return event.shipment_id == self.shipment_id and (
+            event == self.retracted_event or self.from_time <= event.event_time < self.to_time
+        )
+
+
+@dataclasses.dataclass
+class FeedPage:
+    """A page of the change feed that its consumer has applied."""
+
+    exchange: Exchange
+    changes: list[dict]
+
+
+@dataclasses.dataclass
 class QuorumOutage:
     """An interval in which the shards of shipment_ids could not commit."""
 
@@ -125,6 +149,8 @@ class ReplicaSnapshot:
 class History:
     writes: list[Write] = dataclasses.field(default_factory=list)
     reads: list[Read] = dataclasses.field(default_factory=list)
+    erasures: list[Erasure] = dataclasses.field(default_factory=list)
+    feed_pages: list[FeedPage] = dataclasses.field(default_factory=list)
     quorum_outages: list[QuorumOutage] = dataclasses.field(default_factory=list)
     service_intervals: list[ServiceInterval] = dataclasses.field(default_factory=list)
     quarantine_snapshots: list[QuarantineSnapshot] = dataclasses.field(default_factory=list)

@@ -1,0 +1,39 @@
+"""Erasures and the change feed obey the history checker through faults and reshapes."""
+
+import pytest
+
+from harness.change_load import record_changes
+from harness.operations import list_shard_ids, run_operation
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    new_cluster.bring_up("--shards", 2)
+    return new_cluster
+
+
+def test_failover_and_restart(cluster):
+    with record_changes(cluster) as changes:
+        name = cluster.get_status()["shards"][0]["writer"]
+        cluster.kill_processes(name)
+        changes.wait_for_service()
+        cluster.start_processes(name)
+
+
+def test_split_and_shard_merge(cluster):
+    with record_changes(cluster, seed=1) as changes:
+        run_operation(cluster, "shard", "split", list_shard_ids(cluster)[0])
+        changes.wait_for_service()
+        run_operation(cluster, "shard", "merge", *list_shard_ids(cluster)[1:])
+        changes.load.refresh_topology()
+
+
+@pytest.mark.soak
+def test_crashes_during_purges(cluster):
+    with record_changes(cluster, seed=2) as changes:
+        for _ in range(8):
+            names = changes.load.rng.sample(changes.load.node_names, changes.load.rng.randint(1, 3))
+            cluster.kill_processes(*names)
+            cluster.start_processes(*names)
+            changes.wait_for_service()
+            cluster.run_command("erase", "unused", "--wait")
