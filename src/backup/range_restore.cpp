@@ -208,9 +208,7 @@ class RangeRestore {
   }
 
   Task<Status> WriteErasures(ReinsertedRows rows) {
-    RestoreCounts counts;
-    co_return co_await WriteRowsWithRetries(
-        clock_, std::move(rows), {}, std::bind_front(&RangeRestore::WriteRows, this), counts);
+    return InsertRows(clock_, std::move(rows), std::bind_front(&RangeRestore::WriteRows, this));
   }
 
   Task<> WriteBatch(ReinsertedRows rows) {
@@ -258,7 +256,7 @@ class RangeRestore {
   const HashRange hash_range_;
   proto::BackupCounts& counts_;
   WriteRouter router_;
-  OrderRestorer order_{context_.node};
+  OrderRestorer order_{context_.node, std::bind_front(&RangeRestore::WriteRows, this)};
   RowOrigin origin_ = RowOrigin::kThisCluster;
   std::shared_ptr<BackupTieReader> tie_reader_;
   std::optional<EntryAttacher> attacher_;

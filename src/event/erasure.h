@@ -49,8 +49,8 @@ std::string_view GetErasureKindName(Erasure::Kind kind);
 // 32 hexadecimal digits.
 std::string FormatEventDigest(Fingerprint digest);
 
-// Equal erasures have equal rows.
-void AppendErasureRow(const Erasure& erasure, std::string& rows);
+// Equal erasures have equal rows, unless nonce differs.
+void AppendErasureRow(const Erasure& erasure, std::string& rows, uint64_t nonce = 0);
 // Returns a retraction for each of the concatenated event_rows, in their order.
 std::string MakeRetractionRows(std::string_view event_rows);
 // Returns nothing for any other row. The result borrows from row.

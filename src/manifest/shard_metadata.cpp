@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "manifest/event_count.h"
+
 namespace waybill {
 namespace {
 
@@ -82,7 +84,7 @@ void ShardMetadata::TrackEntry(const ManifestEntry& entry, uint32_t page_number)
   std::vector<PartId>& ids = ids_by_page_[page_number];
   // A successor and a loaded page add their entries in ascending order.
   ids.insert(ids.empty() || ids.back() < id ? ids.end() : std::ranges::lower_bound(ids, id), id);
-  totals_.row_count += GetVisibleShare(entry, entry.part.row_count);
+  totals_.row_count += GetVisibleShare(entry, CountEvents(entry.part));
   totals_.byte_count += GetVisibleShare(entry, entry.part.byte_count);
   if (!entry.IsWhollyVisible()) ++totals_.partly_visible_count;
   totals_.entry_digest += HashPartId(id);
@@ -97,7 +99,7 @@ std::optional<uint32_t> ShardMetadata::UntrackEntry(PartId id) {
     const auto found = std::ranges::equal_range(ids, id);
     if (found.empty()) continue;
     ids.erase(found.begin(), found.end());
-    totals_.row_count -= GetVisibleShare(*entry, entry->part.row_count);
+    totals_.row_count -= GetVisibleShare(*entry, CountEvents(entry->part));
     totals_.byte_count -= GetVisibleShare(*entry, entry->part.byte_count);
     if (!entry->IsWhollyVisible()) --totals_.partly_visible_count;
     totals_.entry_digest -= HashPartId(id);

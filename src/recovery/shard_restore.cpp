@@ -190,7 +190,7 @@ class QuarantineRestore {
   NodeContext& context_;
   const Scope scope_;
   const RowWriter write_rows_;
-  OrderRestorer order_{context_};
+  OrderRestorer order_{context_, write_rows_};
   std::vector<QuarantineEntry> entries_;
   std::set<std::string> restored_ids_;
   std::set<std::string> failed_ids_;  // Of the entries that could not be read.

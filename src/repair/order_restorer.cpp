@@ -1,10 +1,14 @@
 #include "repair/order_restorer.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "coordinator_client/reconnecting_call.h"
+#include "event/erasure.h"
 #include "part/row_order.h"
+#include "repair/quarantine_restore.h"
 #include "router/routing.h"
 
 namespace waybill {
@@ -28,6 +32,27 @@ std::optional<uint64_t> ImportIntoEpochZero(uint64_t version) {
   if (epoch == 0 && version > kRestoreStep) return version - kRestoreStep;
   if (epoch == 0 || epoch > 15 || index >> kIndexBitCount != 0) return std::nullopt;
   return 15 * kRestoreStep + (epoch << kIndexBitCount) + index;
+}
+
+// nonce keeps a row from being a duplicate of the one that an earlier restore has written, after
+// which its event was lost and sent again.
+ReinsertedRows MakeReorderRows(std::span<const RowView> rows,
+                               const proto::CompareOrderResponse& response, uint64_t nonce) {
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint64_t> order_versions;
+  for (const proto::OrderChange& change : response.changes()) {
+    order_versions[{change.hash(), change.row_digest()}] = change.order_version();
+  }
+  ReinsertedRows result;
+  for (const RowView row : rows) {
+    const auto found = order_versions.find({row.GetHash(), row.ComputeDigest()});
+    if (found == order_versions.end() || IsErasureRow(row)) continue;
+    Erasure reorder = Erasure::MakeRetraction(row);
+    reorder.kind = Erasure::Kind::kReorder;
+    reorder.order_version = int64_t(found->second);
+    AppendErasureRow(reorder, result.bytes, nonce);
+    result.order_versions.push_back(kFirstClockOrder);
+  }
+  return result;
 }
 
 }  // namespace
@@ -126,6 +151,9 @@ Task<Status> OrderRestorer::RequestComparison(RowOrigin origin, const Reinserted
                                  request, kCompareTimeout));
   if (context_.topology->HasFeature(kOrderStampFeature)) {
     changes_.insert(changes_.end(), response.changes().begin(), response.changes().end());
+    if (!response.changes().empty()) {
+      reorder_batches_.push_back(MakeReorderRows(views, response, context_.runtime.random()));
+    }
   } else if (!response.changes().empty() ||
              // Version 4 imports such a row below the stored one.
              (origin == RowOrigin::kOtherCluster && response.has_lower_stored_row())) {
@@ -135,6 +163,17 @@ Task<Status> OrderRestorer::RequestComparison(RowOrigin origin, const Reinserted
 }
 
 Task<Status> OrderRestorer::CommitChanges() {
+  // First, because a repeated restore finds no change that has been made.
+  while (!reorder_batches_.empty()) {
+    ReinsertedRows rows = std::move(reorder_batches_.front());
+    reorder_batches_.pop_front();
+    const Status status = co_await InsertRows(context_.runtime.clock, rows, write_rows_);
+    if (!status.ok()) {
+      reorder_batches_.push_front(std::move(rows));
+      co_return status;
+    }
+    on_progress_();
+  }
   const std::vector<proto::OrderChange> changes = std::exchange(changes_, {});
   std::vector<uint64_t> hashes;
   hashes.reserve(changes.size());

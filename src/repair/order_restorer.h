@@ -1,6 +1,7 @@
 // The lowest committed order version of a row wins. See journal/order-stamps.md.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -8,8 +9,12 @@
 #include "proto/repair.pb.h"
 #include "repair/reinserted_rows.h"
 #include "replica/state/node_context.h"
+#include "router/write/write_result.h"
 
 namespace waybill {
+
+// Inserts rows, as Router::WriteRows does.
+using RowWriter = std::function<Task<WriteResult>(ReinsertedRows rows)>;
 
 // The cluster that assigned the order versions of reinserted rows.
 enum class RowOrigin : uint8_t { kThisCluster, kOtherCluster };
@@ -30,9 +35,12 @@ uint64_t FindLastOrderVersion(const proto::Topology& topology, uint64_t epoch);
 // quarantine. A row that was lost and sent again so returns to its position.
 class OrderRestorer {
  public:
-  explicit OrderRestorer(
-      NodeContext& context, std::function<void()> on_progress = [] {})
-      : context_(context), on_progress_(std::move(on_progress)) {}
+  // write_rows inserts the rows that announce the changes in the change feed.
+  OrderRestorer(
+      NodeContext& context, RowWriter write_rows, std::function<void()> on_progress = [] {})
+      : context_(context),
+        write_rows_(std::move(write_rows)),
+        on_progress_(std::move(on_progress)) {}
 
   // Applies ImportOrderVersion.
   Status ImportRows(RowOrigin origin, ReinsertedRows& rows) const;
@@ -65,9 +73,11 @@ class OrderRestorer {
                               const proto::Process& node);
 
   NodeContext& context_;
+  RowWriter write_rows_;
   std::function<void()> on_progress_;
   std::vector<proto::OrderChange> changes_;
-  Status refusal_;  // From MakeFinalizeError.
+  std::deque<ReinsertedRows> reorder_batches_;  // For changes_, until they have been written.
+  Status refusal_;                              // From MakeFinalizeError.
 };
 
 }  // namespace waybill

@@ -116,6 +116,11 @@ Task<Status> RestorePart(Runtime& runtime, const QuarantineEntry& entry,
 
 }  // namespace
 
+Task<Status> InsertRows(Clock& clock, ReinsertedRows rows, RowWriter write_rows) {
+  RestoreCounts counts;
+  co_return co_await WriteRowsWithRetries(clock, std::move(rows), {}, write_rows, counts);
+}
+
 Task<Status> WriteRowsWithRetries(Clock& clock, ReinsertedRows rows, const RestoreOptions& options,
                                   const RowWriter& write_rows, RestoreCounts& counts) {
   const TimePoint deadline = clock.GetTime() + options.retry_timeout;

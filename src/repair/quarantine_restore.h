@@ -12,9 +12,6 @@
 
 namespace waybill {
 
-// Inserts rows, as Router::WriteRows does.
-using RowWriter = std::function<Task<WriteResult>(ReinsertedRows rows)>;
-
 struct RestoreCounts {
   uint64_t inserted_count = 0;
   uint64_t duplicate_count = 0;
@@ -58,6 +55,9 @@ struct RestoreOptions {
 // counts.
 Task<Status> WriteRowsWithRetries(Clock& clock, ReinsertedRows rows, const RestoreOptions& options,
                                   const RowWriter& write_rows, RestoreCounts& counts);
+
+// The same for the rows of erasures, which are not counted.
+Task<Status> InsertRows(Clock& clock, ReinsertedRows rows, RowWriter write_rows);
 
 // Inserts the rows of entry, a part or a segment, that still verify, in bounded batches. It leaves
 // the entry unchanged, and is safe to repeat, also after an error. Fails before any insert with

@@ -311,8 +311,9 @@ RestoreOptions RepairService::MakeRestoreOptions(SalvageJob& job) const {
               }};
 }
 
-OrderRestorer RepairService::MakeOrderRestorer(SalvageJob& job) const {
-  return OrderRestorer(*context_, [this, &job] { job.progress_time = context_->GetTime(); });
+OrderRestorer RepairService::MakeOrderRestorer(SalvageJob& job) {
+  return OrderRestorer(*context_, MakeRowWriter(),
+                       [this, &job] { job.progress_time = context_->GetTime(); });
 }
 
 RowWriter RepairService::MakeRowWriter() {

@@ -54,7 +54,7 @@ class RepairService {
   Task<Status> SalvageEntry(SalvageJob& job);
   Task<Status> SalvageLoss(SalvageJob& job);
   RestoreOptions MakeRestoreOptions(SalvageJob& job) const;
-  OrderRestorer MakeOrderRestorer(SalvageJob& job) const;
+  OrderRestorer MakeOrderRestorer(SalvageJob& job);
   RowWriter MakeRowWriter();
   // Fails while the node has a replica, or a part that is neither removed nor quarantined.
   Status CheckNoPartsRemain(LogIndex topology_version) const;

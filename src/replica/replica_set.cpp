@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "manifest/event_count.h"
+
 namespace waybill {
 namespace {
 
@@ -256,7 +258,7 @@ Task<StatusOr<proto::NodeStatusResponse>> ReplicaSet::HandleNodeStatus() const {
     shard.set_writer_node_id(state->GetManifest().GetHead().GetCreator());
     for (const auto& [id, entry] : state->GetManifest().GetEntries()) {
       shard.set_part_count(shard.part_count() + 1);
-      shard.set_row_count(shard.row_count() + entry.part.row_count);
+      shard.set_row_count(shard.row_count() + CountEvents(entry.part));
       shard.set_byte_count(shard.byte_count() + entry.part.byte_count);
     }
   }

@@ -5,11 +5,12 @@ import concurrent.futures
 import pytest
 
 from harness.changes import Consumer, list_events
+from harness.cluster import reserve_cluster
 from harness.events import make_batch, make_event, make_shipment_id, sort_events
 from harness.operations import list_shard_ids, run_operation
 from harness.retention import save_merged_events
 from harness.snapshots import recover_cluster, restore_snapshot, save_snapshot
-from harness.tie_order import accept_loss_of_all_parts
+from harness.tie_order import BATCHES, accept_loss_of_all_parts, assert_order
 from harness.upgrades import finalize_upgrade, replace_binary, start_previous_release
 
 
@@ -133,3 +134,20 @@ def test_feed_needs_the_finalize_and_then_has_the_older_events(new_cluster):
     assert consumer.read_page()
     cluster.get_api().save_events(make_batch(20))
     consumer.assert_equal_to_export()
+
+
+def test_restore_that_moves_a_tie_sends_a_reorder(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    cluster.get_api().save_events(BATCHES[0] + BATCHES[1])
+    run_operation(cluster, "backup", tmp_path / "backups")
+    with reserve_cluster(tmp_path / "target") as target:
+        target.bring_up("--shards", 2)
+        target.get_api().save_events(BATCHES[1] + BATCHES[0])
+        consumer = Consumer(target.get_api())
+        consumer.assert_equal_to_export()
+        run_operation(target, "restore", tmp_path / "backups")
+        assert_order(target)
+        assert {change["type"] for change in consumer.read_all()} == {"reorder"}
+        consumer.assert_equal_to_export()
+        Consumer(target.get_api()).assert_equal_to_export()

@@ -61,6 +61,7 @@ void CheckFeedCatchesUp(SimulationRun& run) {
       "feed", [&] { return run.feed_consumer.GetCaughtUpTime() > start_time; }, kRecoveryTimeout,
       "the consumer has not caught up");
   run.feed_consumer.Stop();
+  if (!run.HasFailed()) run.feed_consumer.CheckOrder();
 }
 
 void CheckErasedBytes(SimulationRun& run) {

@@ -50,6 +50,7 @@ Task<bool> FeedConsumer::ReadPage() {
     world_.IncrementCounter("feed.invalidation");
     cursor_ = FeedCursor::MakeOldest({});
     received_events_.clear();
+    order_versions_.clear();
     last_events_.clear();
     co_return true;
   }
@@ -58,7 +59,8 @@ Task<bool> FeedConsumer::ReadPage() {
                                    limit);
   }
   for (const proto::ChangesResponse& chunk : page.chunks) {
-    for (const RowView row : SplitRows(chunk.rows())) CheckRow(row);
+    int index = 0;
+    for (const RowView row : SplitRows(chunk.rows())) CheckRow(row, chunk.order_versions(index++));
   }
   cursor_ = ParseFeedCursor(FormatFeedCursor(1, result->cursor)).value().cursor;
   for (const proto::FeedPosition& position : cursor_.positions) {
@@ -68,7 +70,14 @@ Task<bool> FeedConsumer::ReadPage() {
   co_return page.row_count > 0;
 }
 
-void FeedConsumer::CheckRow(RowView row) {
+void FeedConsumer::CheckRow(RowView row, uint64_t order_version) {
+  const std::optional<Erasure> reorder = ParseErasureRow(row);
+  if (reorder && reorder->kind == Erasure::Kind::kReorder) {
+    world_.IncrementCounter("feed.reorder");
+    order_versions_[reorder->event_digest] = reorder->order_version;
+    return;
+  }
+  order_versions_[row.ComputeTieBreaker()] = order_version;
   const ModelEvent* const event = model_.FindEvent(row);
   if (event == nullptr || event->part_ids.empty()) {
     return verdict_.ReportSafetyViolation("feed", "it has {}, which is unsent or uncommitted",
@@ -90,6 +99,16 @@ void FeedConsumer::CheckRow(RowView row) {
       !manifest_checker_.MayInvalidateFeed() && !model_.MayBeRemoved(*previous)) {
     verdict_.ReportSafetyViolation("feed", "it has {} after {}", event->Describe(),
                                    previous->Describe());
+  }
+}
+
+void FeedConsumer::CheckOrder() {
+  for (const ModelEvent& event : model_.GetEvents()) {
+    if (!received_events_.contains(&event) || model_.MayBeRemoved(event)) continue;
+    const uint64_t version = order_versions_.at(event.GetRow().ComputeTieBreaker());
+    if (IsErasureRow(event.GetRow()) || version == event.stamp.order_version) continue;
+    return verdict_.ReportSafetyViolation("feed", "it has order version {:#x}, not {:#x}, for {}",
+                                          version, event.stamp.order_version, event.Describe());
   }
 }
 

@@ -23,12 +23,14 @@ class FeedConsumer {
   void Stop() { tasks_.CancelTasks(); }
   // The start of the last strong read that has found no change.
   Duration GetCaughtUpTime() const { return caught_up_time_; }
+  // Once it has caught up, and while no restore runs.
+  void CheckOrder();
 
  private:
   Task<> ReadPages();
   // Resolves to whether the page had a change.
   Task<bool> ReadPage();
-  void CheckRow(RowView row);
+  void CheckRow(RowView row, uint64_t order_version);
   void CheckNothingIsMissing(Duration start_time);
 
   World& world_;
@@ -37,8 +39,9 @@ class FeedConsumer {
   const ManifestChecker& manifest_checker_;
   Verdict& verdict_;
   FeedCursor cursor_ = FeedCursor::MakeOldest({});
-  // Both are since the last invalidation.
+  // These are since the last invalidation.
   std::set<const ModelEvent*> received_events_;
+  std::map<Fingerprint, uint64_t> order_versions_;     // By tie breaker.
   std::map<uint64_t, const ModelEvent*> last_events_;  // By shipment hash.
   Duration caught_up_time_{};
   TaskScope tasks_;

@@ -321,6 +321,9 @@ const CommittedPart* ManifestChecker::LoadPart(const ShardModel& shard, const Ma
   CommittedPart committed{entry, log_index_, std::string(part->GetMemoryBytes())};
   const VisiblePart visible_part{part, HashRange{}};
   const auto add_row = [&](const StampedRow& row) {
+    // FeedConsumer checks these.
+    const std::optional<Erasure> erasure = ParseErasureRow(row);
+    if (erasure && erasure->kind == Erasure::Kind::kReorder) return true;
     ModelEvent* const event = model_.FindEvent(row);
     if (event == nullptr || !entry.part.hash_range.Contains(row.GetHash()) ||
         !entry.part.time_range.Contains(row.GetTime())) {

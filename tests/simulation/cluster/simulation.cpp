@@ -105,7 +105,7 @@ SimulationResult RunSimulation(uint64_t seed, bool is_verbose) {
       RunSteps(run, {ConvergeReplicas, CheckLogLossWithoutHolders, ConvergeReplicas,
                      CheckFinalContents});
     }
-    RunSteps(run, {CheckFeedCatchesUp, CheckRestoredOrder, CheckErasedBytes});
+    RunSteps(run, {CheckRestoredOrder, CheckFeedCatchesUp, CheckErasedBytes});
   });
 }
 
