@@ -118,3 +118,7 @@ waybill_add_mutation(no_attach_head manifest record_builder_commits.cpp
   "if (commit.is_attach) SetAttachHead(request, manifest);" "")
 waybill_add_mutation(no_occupied_ranges replica merge/occupied_ranges.cpp
   "AddBox({entry.visible_range, entry.part.time_range});" "")
+waybill_add_mutation(no_read_erasures replica replica.cpp "part->Pin(erasures)" "part->Pin()")
+waybill_add_mutation(no_segment_discard repair erasure_purge.cpp "store.DiscardUsedSegments();" "")
+waybill_add_mutation(skipped_feed_version replica change_service.cpp
+  "position.version().commit_version() + 1" "position.version().commit_version() + 2")

@@ -22,6 +22,7 @@ struct FuzzTarget {
 };
 
 std::vector<FuzzTarget> ListEventTargets();
+std::vector<FuzzTarget> ListChangeTargets();
 std::vector<FuzzTarget> ListInputTargets();
 std::vector<FuzzTarget> ListMappingTargets();
 std::vector<FuzzTarget> ListPartTargets();
