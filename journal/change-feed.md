@@ -1,0 +1,34 @@
+# The change feed
+
+## Problem
+
+A job that polls by `event_time` misses every late event. A consumer needs each change once, through
+merges, splits and failovers, and a cluster without a consumer must not pay for it.
+
+## Options
+
+| option | result |
+|---|---|
+| Keep the insert parts, or a log of them, for a time. | It writes every event twice, or delays merges, also without a consumer. A cursor expires, `oldest` needs a second mechanism, and erased bytes have one more home. Not built. |
+| Order the feed by commit version within a shard. | A merged part is sorted by hash, so each page would scan all of it. Not built. |
+| **Windows of commit versions, each read in hash order.** | Chosen. Each row has its commit version already, so the feed stores nothing. |
+
+A cursor has, for each hash range, the version up to which it has read. A page opens a window up to the
+shard's head, and scans the parts whose insert versions overlap it. At the tail those are a few insert
+parts in memory. Far behind, it is one pass over the merged parts, as in an export. A shipment has one
+hash, so sorting each hash's rows by version gives its commit order. Hash ranges and commit versions
+survive splits and shard merges, so cursors do too.
+
+## Decisions
+
+- **A 410 wherever rows can appear below a cursor's version, or vanish.** That is a new epoch, another
+  history of the log, an accepted loss and an attached part. The last two set the manifest's
+  `feed_start_version`.
+- **An empty page is confirmed by a strong read.** Pages with changes use any replica that has the cursor's
+  version, and cost the coordinators nothing.
+- **A `reorder` is a row, written before the order version is lowered.** A repeated restore finds nothing
+  to lower, so a row written afterwards could be lost in a crash. If the restore fails between the two,
+  the consumer is ahead of the cluster until the restore is repeated.
+- **A waiting request polls.** Replicas keep no state for a consumer. With many idle shards, a notification
+  would be cheaper.
+
