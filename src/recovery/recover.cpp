@@ -9,6 +9,7 @@
 #include "coordinator_client/coordinator_client.h"
 #include "coordinator_client/last_inserts_method.h"
 #include "coordinator_client/process_probe.h"
+#include "health/cluster_health.h"
 #include "manifest/pending_parts.h"
 #include "manifest/quorum.h"
 #include "manifest/upgrade_rules.h"
@@ -38,6 +39,24 @@ bool IsConfirmed(const proto::ClusterStatusResponse& status) {
 const proto::NodeStatus& FindNodeStatus(const proto::ClusterStatusResponse& status, NodeId id) {
   const auto node = std::ranges::find(status.nodes(), id, &proto::NodeStatus::node_id);
   return node == status.nodes().end() ? proto::NodeStatus::default_instance() : *node;
+}
+
+// An interrupted recovery can end by itself, although the last copies were lost after its survey.
+Status CheckNoPartIsUnavailable(const proto::ClusterStatusResponse& status) {
+  const ClusterHealth health(status);
+  for (const ShardHealth& shard : health.GetShards()) {
+    if (std::ranges::any_of(shard.replicas, [](const ReplicaHealth& replica) {
+          return replica.report->unavailable_parts().empty();
+        })) {
+      continue;
+    }
+    return MakeError(StatusCode::kDataLoss,
+                     "the log is intact, but no running replica has an intact copy of part {} of "
+                     "shard {}; put the file back, or run `waybill accept-loss`",
+                     FromProto(shard.replicas.front().report->unavailable_parts(0)),
+                     shard.message->id());
+  }
+  return OkStatus();
 }
 
 std::vector<std::string> ListAbsentNodes(const proto::ClusterStatusResponse& status) {
@@ -202,6 +221,7 @@ class Recovery {
         if (!grace_end) grace_end = now + options_.grace_period;
         // A node that has not registered yet may still prove that the log has regressed.
         if (ListAbsentNodes(*status).empty() || now >= *grace_end) {
+          CO_RETURN_IF_ERROR(CheckNoPartIsUnavailable(*status));
           co_return MakeError(StatusCode::kAlreadyExists,
                               "no node contradicts the log of cluster {:016x}, so there is nothing "
                               "to recover; see `waybill status`",
