@@ -37,6 +37,7 @@ tolerable, so they queue for up to 0.5 s instead.
 | Purely multiplicative steps | One of six gateways held 60% of the total limit. | A quarter of a batch is added in each round trip. |
 | One request may pass the queue | A light producer's second batch waited a round trip. | Two may: below 250 ms. |
 | A client that leaves frees its share | Simulated, 144 gateways: 31 of 100 batches a second. | Its share stays in use for up to 1 s: 90. This was measured with the first row's change. |
+| A slow failure lowers the limit, down to one batch | By reasoning, one client of a failed shard then blocks the node for the others. | Failures are no samples, and the limit stays above 128 KiB. |
 | The time without progress counts as service time | By reasoning, a failover of 300 ms would refuse requests. | Only completed requests count. |
 | Every ticket weighs an eighth in the mean | By reasoning, one pause of the loop replaces the mean, and refuses an iteration's lookups. A light client's lookup p99 was 1 to 2 s. | Tickets that are held together count once. |
 | Other lanes wait up to 100 ms for each read while a duplicate check runs | By reasoning, with one lane for merges and lookups a backfill would starve both. | Each lane keeps one read in flight. |
@@ -86,7 +87,7 @@ HTTP and RPC servers. Lines are rounded, and constants are the named numbers and
 | | lines | constants | lanes | queue implementations |
 |---|---|---|---|---|
 | release 3 | 1,150 | 47 | 16 | 5 |
-| now | 1,400 | 31 | 6 | 1 |
+| now | 1,400 | 32 | 6 | 1 |
 
 The goal was less code and half the constants. Fairness, lookup admission and the paused body are new, and the write path's
 nested timeouts remain, now capped by the caller's deadline.

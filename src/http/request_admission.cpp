@@ -59,11 +59,12 @@ void RequestAdmission::WritePermit::RecordResponse(const ServerResponse& respons
 
 RequestAdmission::WritePermit::~WritePermit() {
   owner_.clock_.CancelTimer(outlier_timer_);
-  if (!body_end_time_) return;
+  // A failure says nothing about the load.
+  if (!body_end_time_ || (has_response_ && !confirmation_time_)) return;
   WriteLimit& limit = owner_.write_limit_;
   AdmissionQueue& queue = owner_.writes_;
   const Duration latency = confirmation_time_.value_or(owner_.clock_.GetTime()) - *body_end_time_;
-  // Without a confirmation, the latency is only a lower bound.
+  // If the client has left, the latency is only a lower bound.
   if (!confirmation_time_ && latency <= limit.GetTargetLatency()) return;
   const int64_t wall_time_us = owner_.clock_.GetWallTimeUs();
   limit.RecordLatency(latency, wall_time_us);
@@ -72,7 +73,7 @@ RequestAdmission::WritePermit::~WritePermit() {
     limit.UpdateByteCount(cost_, std::max(queue.GetUsedCapacity(), cost_));
   }
   const bool is_measuring = queue.GetWaiterCount() > 0 && limit.ShouldMeasureBase(wall_time_us);
-  queue.SetCapacity(is_measuring ? 1 : limit.GetByteCount());
+  queue.SetCapacity(is_measuring ? WriteLimit::kMinBytes : limit.GetByteCount());
   if (confirmation_time_) owner_.AddAdmittedCost(cost_);
   // The shards may still work for a client that has left.
   if (!has_response_ && ticket_) {

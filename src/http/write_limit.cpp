@@ -49,7 +49,7 @@ void WriteLimit::UpdateByteCount(size_t batch_bytes, size_t in_flight_bytes) {
   const double gain = std::max(-0.5, (target - last_latency_) / (1.0 * target) +
                                          0.25 * double(batch_bytes) / double(in_flight_bytes));
   const double byte_count = double(std::min(byte_count_, max_bytes)) + gain * double(batch_bytes);
-  byte_count_ = size_t(std::max(byte_count, 1.0));
+  byte_count_ = size_t(std::max(byte_count, double{kMinBytes}));
 }
 
 }  // namespace waybill

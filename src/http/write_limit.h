@@ -12,6 +12,9 @@ namespace waybill {
 class WriteLimit {
  public:
   static constexpr size_t kInitialBytes = 4 * kMiB;
+  // Below a standard batch. It leaves room for small ones beside a few that wait for a failed
+  // shard.
+  static constexpr size_t kMinBytes = 128 * kKiB;
 
   size_t GetByteCount() const { return byte_count_; }
   // Less load would not lower the base latency, so a slow disk or link does not lower the limit.

@@ -22,12 +22,10 @@ constexpr Duration kProgressCheckInterval = 300ms;
 
 }  // namespace
 
-DuplicateChecker::DuplicateChecker(NodeContext& context, ShardState& state,
-                                   CoordinatorSession& session, PeerGroup& peers,
+DuplicateChecker::DuplicateChecker(NodeContext& context, ShardState& state, PeerGroup& peers,
                                    Reconciler& reconciler)
     : context_(context),
       state_(state),
-      session_(session),
       peers_(peers),
       reconciler_(reconciler),
       queue_(context.runtime.clock, "the duplicate check", 4 * kMaxJobCost, 2s) {}

@@ -12,8 +12,8 @@ namespace waybill {
 // the version through which the batch has been checked, and advances on success.
 class DuplicateChecker {
  public:
-  DuplicateChecker(NodeContext& context, ShardState& state, CoordinatorSession& session,
-                   PeerGroup& peers, Reconciler& reconciler);
+  DuplicateChecker(NodeContext& context, ShardState& state, PeerGroup& peers,
+                   Reconciler& reconciler);
 
   // Waits for the disk and for missing parts, so it runs outside the commit chain. If either wait
   // stalls, it marks the replica as degraded, so that another one becomes the writer. After an
@@ -42,7 +42,6 @@ class DuplicateChecker {
 
   NodeContext& context_;
   ShardState& state_;
-  CoordinatorSession& session_;
   PeerGroup& peers_;
   Reconciler& reconciler_;
   AdmissionQueue queue_;

@@ -39,7 +39,7 @@ Writer::Writer(NodeContext& context, ShardState& state, CoordinatorSession& sess
     : context_(context),
       state_(state),
       peers_(peers),
-      checker_(context, state, session, peers, reconciler),
+      checker_(context, state, peers, reconciler),
       committer_(context, state, session, peers, checker_),
       queue_(context.runtime.clock, "the shard's writer", 2 * context.options.write.max_group_bytes,
              kCommitTimeout / 2) {}

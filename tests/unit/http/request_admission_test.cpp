@@ -20,6 +20,7 @@ class RequestAdmissionTest : public testing::Test {
     std::string host;
     // Of the first shard, which fails its events. The others confirm theirs.
     std::optional<Duration> failure_delay;
+    bool has_other_shards = true;
     std::vector<Duration> latencies;
     size_t refusal_count = 0;
     size_t timeout_count = 0;
@@ -46,6 +47,7 @@ class RequestAdmissionTest : public testing::Test {
     ServerResponse response;
     if (producer.failure_delay) {
       response = {.status_code = 503, .confirmation_time = clock_.GetTime()};
+      if (!producer.has_other_shards) response.confirmation_time.reset();
       co_await SleepFor(clock_, *producer.failure_delay);
     }
     permit->RecordResponse(response);
@@ -84,7 +86,7 @@ class RequestAdmissionTest : public testing::Test {
   double MeasureGoodput() {
     world_.RunFor(15s);
     for (Producer* producer : {&heavy_, &light_}) {
-      *producer = {producer->host, producer->failure_delay};
+      *producer = {producer->host, producer->failure_delay, producer->has_other_shards};
     }
     world_.RunFor(20s);
     return double(heavy_.latencies.size() + light_.latencies.size()) / 20;
@@ -158,6 +160,18 @@ TEST_F(RequestAdmissionTest, FailedShardDoesNotLimitTheOthers) {
   tasks_.Spawn(OfferLoad(light_, 200));
   EXPECT_GE(MeasureGoodput(), 190);
   EXPECT_EQ(light_.refusal_count, 0);
+}
+
+TEST_F(RequestAdmissionTest, BatchesForAFailedShardDoNotDelayOthersOfTheSameProducer) {
+  AddGateways(1);
+  heavy_ = {.host = light_.host, .failure_delay = 1800ms, .has_other_shards = false};
+  StartFlood(4);
+  world_.RunFor(10s);
+  tasks_.Spawn(OfferLoad(light_, 2));
+  world_.RunFor(10s);
+  EXPECT_EQ(light_.refusal_count, 0);
+  ASSERT_FALSE(light_.latencies.empty());
+  EXPECT_LE(std::ranges::max(light_.latencies) / 1ms, 50);
 }
 
 TEST(ConnectionUsageTest, OnlyAConnectionThatIsMostlyIdleIsSparse) {

@@ -106,7 +106,7 @@ class DuplicateCheckerTest : public testing::Test, private WorkerPool {
   PeerGroup peers_{context_, state_, session_};
   PartFetcher fetcher_{context_, state_, peers_};
   Reconciler reconciler_{context_, state_, peers_, fetcher_};
-  DuplicateChecker checker_{context_, state_, session_, peers_, reconciler_};
+  DuplicateChecker checker_{context_, state_, peers_, reconciler_};
   std::deque<Check> checks_;
   TaskScope tasks_;
 
