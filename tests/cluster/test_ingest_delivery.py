@@ -101,11 +101,19 @@ def test_rejecting_every_event_is_a_failure(shared_cluster):
     shared_cluster.run_command(*command, input_text="")
 
 
-def test_pipeline_of_the_manual_survives_invalid_lines_and_restarts(new_cluster, tmp_path):
+@pytest.mark.parametrize("uses_pipe", [False, True])
+def test_pipeline_of_the_manual_survives_invalid_lines_and_restarts(
+    new_cluster, tmp_path, uses_pipe
+):
     new_cluster.bring_up("--shards", 1)
     api = new_cluster.get_api()
     lines = read_code_blocks("cli.md", "sh").replace("\\\n", "").splitlines()
-    [pipeline] = [line for line in lines if line.startswith("tail ")]
+    [pipeline] = [line for line in lines if "--follow scans.jsonl" in line]
+    if uses_pipe:  # The manual of release 3.
+        pipeline = (
+            "tail -n +1 -F scans.jsonl | ./waybill ingest --dir ~/waybill-data - "
+            "--format ndjson --on-invalid report --timezone Europe/Berlin"
+        )
     pipeline = pipeline.replace("./waybill", str(BINARY_PATH))
     pipeline = pipeline.replace("~/waybill-data", str(new_cluster.directory))
     events = []
