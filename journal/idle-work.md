@@ -72,3 +72,9 @@ event loop keeps being over 12 ms late is no alternative, and lateness degrades 
 starvation at 4 x 3, one run had 5 verdicts, 5 takeovers and 13 degraded replicas before, and one had none afterwards; the
 machine was much busier in the second. Both runs had three or four verdicts just after the starvation, while the writers
 worked off their backlog. Telling a busy writer from a slow one would need its thread's CPU time.
+
+## Constants
+
+The files for probes, heartbeats, health checks, role moves and catch-up had 99 duration constants in release 3, and have
+84. `rpc/liveness.h` holds the shared ones. `ProbeTimeoutBackoff` stays beside the latency estimate: a slow reply says that
+a handler is slow, and only a late probe says that the process stalls.
