@@ -23,3 +23,16 @@ selective query as slow as the sum of the shards. Each round therefore asks twic
 
 **Negation.** A value such as `"12,5"` may or may not be a number. The filter keeps such a row and fails if no other
 condition removes it. `ne` and `match` keep that third state, so the negation is refused exactly where the condition is.
+
+**Figures.** 10 million shipments with two events each, on 2 x 3 nodes of a busy machine, one run each. The counts equal
+those that the generator's rule gives.
+
+| query | time |
+|---|---|
+| Count by status, over latest events; over all events | 9.0 s; 0.3 s |
+| One customer's shipments in exception (3,334) | 1.5 s |
+| Every undelivered shipment without a recent scan (5.7 million), as CSV | 37 s |
+| The first 100 | 0.2 s |
+
+The one node that was checked peaked at 88 MB. Building each winner's whole row is probably most of the first figure; a
+query that names few fields could keep only those. Not profiled.
