@@ -176,3 +176,13 @@ What a returning node took from a shared machine, at one shard's standard load:
 
 Rejected on paper: no rewrite at all, because a virtual disk may lose a block whose flush has failed although direct reads
 return it; and a limit on the size of a write, which would cap the throughput of a slow disk.
+
+**No gain is shown yet.** At 12 x 3 under the standard load, on twelve CPUs at a load average of 40 to 60, the longest wait
+after the return was 243, 397 and 2,163 ms with this change, and 181 and 148 ms in release 3. The third run was profiled, and
+other clusters ran beside it. The new build also had relays, and in its first two runs the slowest commit explains only 150
+and 260 ms of the wait. Two further causes are known from the code and the logs, and are not changed:
+
+- A returning etcd member needs a new leader (`etcd-launcher.md`). Its launcher asks for the transfer about 0.3 s after the
+  start, in the middle of the burst, and without holding the appends as the appender does. The appender moves the leader back
+  1.5 s later. The launcher could wait for fast commits, or ask the appender for the transfer.
+- A gateway that found a node unreachable by a lookup uses it as a relay again as soon as it listens.
