@@ -23,13 +23,16 @@ int64_t SystemClock::GetWallTimeUs() const {
 TimerId SystemClock::StartTimer(TimePoint deadline, Callback callback) {
   // Orders a timer that is already overdue behind those that the current event is running.
   const TimerId timer{std::max(deadline, last_run_time_), ++last_sequence_};
-  callbacks_.emplace(timer, std::move(callback));
+  // A request's timers are usually the earliest, and the hint spares them the cold path from the
+  // root.
+  callbacks_.emplace_hint(callbacks_.begin(), timer, std::move(callback));
   return timer;
 }
 
 void SystemClock::CancelTimer(TimerId timer) {
   // The callback is destroyed after its removal, because its captures may cancel other timers.
-  const auto entry = callbacks_.extract(timer);
+  const bool is_first = !callbacks_.empty() && callbacks_.begin()->first == timer;
+  const auto entry = is_first ? callbacks_.extract(callbacks_.begin()) : callbacks_.extract(timer);
 }
 
 TimePoint SystemClock::GetNextDeadline() const {
