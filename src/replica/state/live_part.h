@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "manifest/manifest.h"
+#include "part/time_buckets.h"
 #include "storage/part_store.h"
 
 namespace waybill {
@@ -19,6 +20,10 @@ struct LivePart {
   TimePoint attach_time;  // When stored was set.
   // The entry committed after this time, at which the replica's manifest was last known as current.
   TimePoint min_commit_time;
+  // The rows that duplicate checks have tested against the part in bulk. Once that has cost as much
+  // as reading its times, the writer sets time_buckets.
+  mutable uint64_t probe_count = 0;
+  std::shared_ptr<const TimeBuckets> time_buckets;
 
   VisiblePart Pin() const { return {stored->part, entry.visible_range}; }
   // For a reader that must not see the rows that erasures cover. erasures may be null.

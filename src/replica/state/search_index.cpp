@@ -12,6 +12,8 @@ namespace {
 // key against a range or a copied filter.
 constexpr size_t kRowSearchBudget = 40'000;
 constexpr size_t kPartProbeCost = 20;
+// With fewer keys in each bucket, testing the keys costs no more than finding their buckets.
+constexpr size_t kMinKeysPerBucket = 8;
 
 using PartList = SearchIndex::PartList;
 
@@ -84,18 +86,31 @@ class ProbeBatch {
 class SearchIndex::RowSearch {
  public:
   RowSearch(const SearchIndex& index, std::span<const RowKey> keys, LogIndex checked_version)
-      : index_(index), keys_(keys), checked_version_(checked_version) {}
+      : index_(index), keys_(keys), checked_version_(checked_version) {
+    if (keys.size() < 4 * kMinKeysPerBucket) return;
+    for (size_t index = 0; index < keys.size(); ++index) {
+      const int64_t bucket = TimeBuckets::GetBucket(keys[index].time_us);
+      if (key_groups_.empty() || key_groups_.back().bucket != bucket) {
+        if (key_groups_.size() * kMinKeysPerBucket >= keys.size()) {
+          key_groups_.clear();
+          break;
+        }
+        key_groups_.push_back({bucket, index, index});
+      }
+      ++key_groups_.back().end;
+    }
+  }
 
   RowMatches FindMatches() && {
     for (const InsertEntry& entry :
          std::span(index_.inserts_).subspan(index_.CountInsertsThrough(checked_version_))) {
-      SearchInsert(entry);
+      VisitKeys(entry, keys_, [&](auto keys) { SearchInsert(entry, keys); });
     }
     if (index_.last_merged_version_ > checked_version_) SearchMergedParts();
     // Once the budget has run out, the caller probes many keys anyway, and can do so on a worker.
     if (max_unprobed_count_ > 0) {
       for (const LivePart* part : probes_.GetParts()) AppendDistinct(parts_, *part);
-      return {std::move(parts_), max_unprobed_count_};
+      return {std::move(parts_), max_unprobed_count_, std::move(parts_without_buckets_)};
     }
     probes_.VisitMatches([this](const LivePart& part, const PartProbe& probe) {
       AddMatch(part, probe.digest.value_or(0));
@@ -103,16 +118,52 @@ class SearchIndex::RowSearch {
     std::ranges::sort(matched_digests_);
     const size_t matched_count =
         std::ranges::unique(matched_digests_).begin() - matched_digests_.begin();
-    return {std::move(parts_), matched_count};
+    return {std::move(parts_), matched_count, std::move(parts_without_buckets_)};
   }
 
  private:
+  // The keys of one time bucket, as indexes in keys_.
+  struct KeyGroup {
+    int64_t bucket;
+    size_t begin;
+    size_t end;
+  };
+
   static std::span<const RowKey> SelectKeys(std::span<const RowKey> keys, TimeRange time_range) {
     // Most rows are newer than every part.
     if (keys.front().time_us > time_range.last) return {};
     const auto begin = std::ranges::lower_bound(keys, time_range.first, {}, &RowKey::time_us);
     return {begin,
             std::ranges::upper_bound(begin, keys.end(), time_range.last, {}, &RowKey::time_us)};
+  }
+
+  // Calls visit for the spans of keys at whose times the entry's part may have rows.
+  template <typename Visitor>
+  void VisitKeys(const Entry& entry, std::span<const RowKey> keys, Visitor visit) {
+    keys = SelectKeys(keys, entry.time_range);
+    if (keys.empty()) return;
+    if (key_groups_.empty() || keys.size() < 4 * kMinKeysPerBucket) return visit(keys);
+    const LivePart& part = *entry.part;
+    if (part.time_buckets == nullptr) {
+      part.probe_count += keys.size();
+      // Reading a row's time costs about a quarter of a probe.
+      if (part.stored && 4 * part.probe_count >= part.entry.part.row_count) {
+        parts_without_buckets_.push_back(part.entry.part.id);
+      }
+      return visit(keys);
+    }
+    const size_t begin = keys.data() - keys_.data();
+    const size_t end = begin + keys.size();
+    const auto ranges = part.time_buckets->GetRanges();
+    auto range = ranges.begin();
+    for (const KeyGroup& group : key_groups_) {
+      if (group.end <= begin || group.begin >= end) continue;
+      range =
+          std::ranges::lower_bound(range, ranges.end(), group.bucket, {}, &Range<int64_t>::last);
+      if (range == ranges.end()) return;
+      if (range->first > group.bucket) continue;
+      visit(keys_.first(std::min(end, group.end)).subspan(std::max(begin, group.begin)));
+    }
   }
 
   void AddMatch(const LivePart& part, uint64_t digest) {
@@ -124,7 +175,7 @@ class SearchIndex::RowSearch {
   bool ChargeKeys(const Entry& entry, size_t key_count, size_t cost_per_key) {
     const size_t cost = key_count * cost_per_key;
     if (cost > budget_) {
-      parts_.push_back(entry.part);
+      AppendDistinct(parts_, *entry.part);
       max_unprobed_count_ = std::max(max_unprobed_count_, key_count);
       return false;
     }
@@ -142,9 +193,7 @@ class SearchIndex::RowSearch {
     return std::span(filter_keys_).subspan(begin, keys.size());
   }
 
-  void SearchInsert(const InsertEntry& entry) {
-    const auto keys = SelectKeys(keys_, entry.time_range);
-    if (keys.empty()) return;
+  void SearchInsert(const InsertEntry& entry, std::span<const RowKey> keys) {
     const BloomFilter rows = entry.row_filter.GetFilter(index_.row_buckets_);
     if (!rows.IsPresent()) return AddProbes(entry, keys);
     if (!ChargeKeys(entry, keys.size(), 1)) return;
@@ -173,7 +222,7 @@ class SearchIndex::RowSearch {
     if (day == index_.days_.end()) return;
     for (const Entry& entry : day->second) {
       if (entry.last_insert_version > checked_version_) {
-        AddProbes(entry, SelectKeys(keys, entry.time_range));
+        VisitKeys(entry, keys, [&](auto part_keys) { AddProbes(entry, part_keys); });
       }
     }
   }
@@ -199,6 +248,8 @@ class SearchIndex::RowSearch {
   PartList parts_;
   std::vector<uint64_t> matched_digests_;
   size_t max_unprobed_count_ = 0;
+  std::vector<KeyGroup> key_groups_;  // Empty if the keys are few or scattered.
+  std::vector<PartId> parts_without_buckets_;
 };
 
 SearchIndex::Entry::Entry(const LivePart& live_part)

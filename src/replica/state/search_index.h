@@ -34,6 +34,7 @@ class SearchIndex {
   struct RowMatches {
     PartList parts;
     size_t key_count = 0;  // Of the keys that may be in one of parts. An estimate.
+    std::vector<PartId> parts_without_buckets;  // They are worth their LivePart::time_buckets.
   };
 
   // part must keep its address until it is removed.

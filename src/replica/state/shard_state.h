@@ -139,6 +139,9 @@ class ShardState {
   // Records that a fetch has put the part into the store.
   void AddFetchedPart(const PartInfo& info);
   void MarkUnavailable(PartId id);
+  void SetTimeBuckets(PartId id, std::shared_ptr<const TimeBuckets> buckets) {
+    if (LivePart* part = index_.FindPart(id)) part->time_buckets = std::move(buckets);
+  }
   // Both leave the bytes to the last local replica that knows the part, unless they are corrupt.
   void DeleteUnlistedPart(PartId id);
   // A live part becomes missing.

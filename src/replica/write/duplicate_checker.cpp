@@ -20,6 +20,29 @@ constexpr size_t kMaxJobCost = 1024;
 // window.
 constexpr Duration kProgressCheckInterval = 300ms;
 
+// A few late rows may each need the disk, so their parts are divided among this many workers.
+constexpr size_t kMaxWorkersPerJob = 8;
+
+struct SearchResult {
+  std::vector<uint32_t> row_indexes;
+  PartId failed_part;
+  Status status;
+};
+
+// Without should_remove, it lists the stored rows, and other workers may read batch meanwhile.
+SearchResult SearchParts(RowBatch& batch, std::span<const VisiblePart> parts, bool should_remove,
+                         std::atomic<size_t>& step_count) {
+  SearchResult result;
+  for (const VisiblePart& visible : parts) {
+    result.failed_part = visible.part->GetInfo().id;
+    result.status = batch.FindStoredRows(
+        *visible.part, ReadMode::kBlocking, [&] { ++step_count; }, result.row_indexes);
+    if (!result.status.ok()) break;
+    if (should_remove) batch.RemoveRows(std::exchange(result.row_indexes, {}));
+  }
+  return result;
+}
+
 }  // namespace
 
 DuplicateChecker::DuplicateChecker(NodeContext& context, ShardState& state, PeerGroup& peers,
@@ -37,6 +60,7 @@ Task<Status> DuplicateChecker::CheckBatch(std::shared_ptr<RowBatch> batch,
   while (true) {
     CO_ASSIGN_OR_RETURN(CandidateParts candidates,
                         co_await WaitForCandidates(*batch, checked_version));
+    bucket_loader_.RequestBuckets(candidates.parts_without_buckets);
     const LogIndex version = state_.GetVersion();
     const bool is_cheap = candidates.row_count < kMinJobCost;
     std::vector<VisiblePart>& parts = candidates.parts;
@@ -104,15 +128,31 @@ Task<> DuplicateChecker::RunJob(Lane lane, std::shared_ptr<Job> job,
   const absl::Cleanup release_ticket = [&job] { job->ticket = {}; };
   TaskScope monitor;
   monitor.Spawn(MonitorJob(*job));
-  const auto [failed_part, status] =
-      co_await RunOnWorker(context_.runtime.workers, lane, [job, batch, parts = std::move(parts)] {
-        for (const VisiblePart& part : parts) {
-          const Status error =
-              batch->RemoveStoredRows(*part.part, ReadMode::kBlocking, [&] { ++job->step_count; });
-          if (!error.ok()) return std::pair(part.part->GetInfo().id, error);
-        }
-        return std::pair(PartId(), OkStatus());
-      });
+  const size_t worker_count =
+      lane == Lane::kDuplicateCheck ? std::min(parts.size(), kMaxWorkersPerJob) : 1;
+  std::vector<std::vector<VisiblePart>> shares(worker_count);
+  for (size_t index = 0; index < parts.size(); ++index) {
+    shares[index % worker_count].push_back(std::move(parts[index]));
+  }
+  std::vector<Task<SearchResult>> searches;
+  searches.reserve(worker_count);
+  for (std::vector<VisiblePart>& share : shares) {
+    searches.push_back(
+        RunOnWorker(context_.runtime.workers, lane,
+                    [job, batch, share = std::move(share), should_remove = worker_count == 1] {
+                      return SearchParts(*batch, share, should_remove, job->step_count);
+                    }));
+  }
+  std::vector<uint32_t> row_indexes;
+  PartId failed_part;
+  Status status;
+  for (Task<SearchResult>& search : searches) {
+    const SearchResult result = co_await search;
+    row_indexes.insert(row_indexes.end(), result.row_indexes.begin(), result.row_indexes.end());
+    if (status.ok()) failed_part = result.failed_part;
+    status.Update(result.status);
+  }
+  batch->RemoveRows(row_indexes);
   // Before the waiters wake, so that this batch reaches the commit chain first.
   job->result.SetValue(
       status.ok() ? status

@@ -4,6 +4,7 @@
 
 #include "replica/transfer/reconciler.h"
 #include "replica/write/row_batch.h"
+#include "replica/write/time_bucket_loader.h"
 #include "runtime/admission_queue.h"
 
 namespace waybill {
@@ -45,6 +46,7 @@ class DuplicateChecker {
   PeerGroup& peers_;
   Reconciler& reconciler_;
   AdmissionQueue queue_;
+  TimeBucketLoader bucket_loader_{context_, state_};
   TaskScope tasks_;
 };
 

@@ -130,7 +130,7 @@ bool RowBatch::HasInputRowWithin(const ManifestEntry& entry) const {
 StatusOr<CandidateParts> RowBatch::SelectCandidates(const PartIndex& index,
                                                     LogIndex checked_version) const {
   std::vector<VisiblePart> candidates;
-  const auto matches = index.GetSearchIndex().SelectByRows(keys_, checked_version);
+  auto matches = index.GetSearchIndex().SelectByRows(keys_, checked_version);
   for (const LivePart* part : matches.parts) {
     if (part->stored) {
       candidates.push_back(part->Pin());
@@ -143,28 +143,42 @@ StatusOr<CandidateParts> RowBatch::SelectCandidates(const PartIndex& index,
                        part->entry.part.id);
     }
   }
-  return CandidateParts{std::move(candidates), std::min(matches.key_count, rows_.size())};
+  return CandidateParts{std::move(candidates), std::min(matches.key_count, rows_.size()),
+                        std::move(matches.parts_without_buckets)};
 }
 
 Status RowBatch::RemoveStoredRows(const Part& part, ReadMode mode,
                                   absl::FunctionRef<void()> on_progress) {
+  std::vector<uint32_t> row_indexes;
+  RETURN_IF_ERROR(FindStoredRows(part, mode, on_progress, row_indexes));
+  RemoveRows(row_indexes);
+  return OkStatus();
+}
+
+Status RowBatch::FindStoredRows(const Part& part, ReadMode mode,
+                                absl::FunctionRef<void()> on_progress,
+                                std::vector<uint32_t>& row_indexes) const {
   // A part of one hash slice concerns few rows of a large batch.
   const HashRange hash_range = part.GetInfo().hash_range;
   const size_t begin =
       std::ranges::lower_bound(rows_, hash_range.first, {}, &RowView::GetHash) - rows_.begin();
   const size_t end =
       std::ranges::upper_bound(rows_, hash_range.last, {}, &RowView::GetHash) - rows_.begin();
-  std::vector<bool> is_stored;
   for (size_t offset = begin; offset < end; offset += kRowsPerStep) {
     const size_t count = std::min(kRowsPerStep, end - offset);
     std::vector<uint32_t> indexes;
     RETURN_IF_ERROR(part.FindRows(std::span(rows_).subspan(offset, count),
                                   std::span(digests_).subspan(offset, count), mode, indexes));
-    if (!indexes.empty()) is_stored.resize(rows_.size());
-    for (const uint32_t index : indexes) is_stored[offset + index] = true;
+    for (const uint32_t index : indexes) row_indexes.push_back(offset + index);
     on_progress();
   }
-  if (is_stored.empty()) return OkStatus();
+  return OkStatus();
+}
+
+void RowBatch::RemoveRows(std::span<const uint32_t> row_indexes) {
+  if (row_indexes.empty()) return;
+  std::vector<bool> is_stored(rows_.size());
+  for (const uint32_t index : row_indexes) is_stored[index] = true;
   size_t kept_count = 0;
   for (size_t index = 0; index < rows_.size(); ++index) {
     if (is_stored[index]) {
@@ -177,7 +191,6 @@ Status RowBatch::RemoveStoredRows(const Part& part, ReadMode mode,
   }
   rows_.resize(kept_count);
   digests_.resize(kept_count);
-  return OkStatus();
 }
 
 void RowBatch::RemoveErasedRows(const PartErasures& erasures) {

@@ -14,6 +14,7 @@ namespace waybill {
 struct CandidateParts {
   std::vector<VisiblePart> parts;
   size_t row_count = 0;  // Of the rows that no loaded filter has ruled out. An estimate.
+  std::vector<PartId> parts_without_buckets;  // As in SearchIndex::RowMatches.
 };
 
 // The rows of one write request. Rows that turn out to be stored already are removed from it.
@@ -62,6 +63,10 @@ class RowBatch {
   // on_progress is called after each bounded amount of work.
   Status RemoveStoredRows(
       const Part& part, ReadMode mode, absl::FunctionRef<void()> on_progress = [] {});
+  // Its two steps. The first appends indexes in GetRows() to row_indexes.
+  Status FindStoredRows(const Part& part, ReadMode mode, absl::FunctionRef<void()> on_progress,
+                        std::vector<uint32_t>& row_indexes) const;
+  void RemoveRows(std::span<const uint32_t> row_indexes);
   void RemoveErasedRows(const PartErasures& erasures);
   // part is memory-backed.
   bool HasRowIn(const Part& part) const;
