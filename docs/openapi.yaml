@@ -615,6 +615,52 @@ paths:
         "200": {$ref: "#/components/responses/Settings"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/indexes:
+    get:
+      operationId: listIndexes
+      tags: [operations]
+      summary: List the indexes and their progress
+      x-required-role: admin
+      responses:
+        "200": {$ref: "#/components/responses/Indexes"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addIndex
+      tags: [operations]
+      summary: Index a field
+      x-required-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [field]
+              properties:
+                field: {type: string, example: references.value}
+      responses:
+        "200": {$ref: "#/components/responses/Indexes"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/indexes/drop:
+    post:
+      operationId: dropIndex
+      tags: [operations]
+      summary: Remove the index of a field
+      x-required-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [field]
+              properties:
+                field: {type: string, example: references.value}
+      responses:
+        "200": {$ref: "#/components/responses/Indexes"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/retention:
     get:
       operationId: getRetention
@@ -1086,6 +1132,27 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Operation"}
+    Indexes:
+      description: The shipment directory, and the index of each declared field.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [indexes, absent_nodes]
+            properties:
+              indexes:
+                type: array
+                items:
+                  type: object
+                  required: [field, state, indexed_percent, bytes, errors]
+                  properties:
+                    field: {type: string}
+                    state: {type: string, enum: [building, ready]}
+                    indexed_percent: {type: integer, minimum: 0, maximum: 100}
+                    bytes: {$ref: "#/components/schemas/Count"}
+                    errors: {type: array, items: {type: string}}
+              absent_nodes: {type: array, items: {type: string}}
+              changed: {type: boolean, description: Only in the response to a change.}
     Settings:
       description: Every setting.
       content:

@@ -68,8 +68,13 @@ EndpointResult SubmitOperation(EndpointCall& call);
 EndpointResult ListOperations(EndpointCall& call);
 EndpointResult DescribeOperation(EndpointCall& call);
 EndpointResult CancelOperation(EndpointCall& call);
+// Returns the settings after the changes, which may be empty.
+Task<StatusOr<proto::Settings>> SendSettings(EndpointCall& call, proto::Settings changes);
 EndpointResult DescribeSettings(EndpointCall& call);
 EndpointResult UpdateSettings(EndpointCall& call);
+EndpointResult ListIndexes(EndpointCall& call);
+EndpointResult AddIndex(EndpointCall& call);
+EndpointResult DropIndex(EndpointCall& call);
 EndpointResult DescribeUpgrade(EndpointCall& call);
 EndpointResult FinalizeUpgrade(EndpointCall& call);
 EndpointResult DescribeRetention(EndpointCall& call);

@@ -49,6 +49,7 @@ constexpr auto kSettingsParameters = [] {
   *std::ranges::copy(kSettingNames, names.begin()).out = "revision";
   return names;
 }();
+constexpr std::string_view kIndexParameters[] = {"field"};
 constexpr std::string_view kFinalizeParameters[] = {"cluster_version"};
 constexpr std::string_view kRevokeKeyParameters[] = {"force"};
 constexpr std::string_view kRetentionParameters[] = {"duration", "confirm", "dry_run", "revision"};
@@ -88,6 +89,9 @@ constexpr auto kRoutes = std::to_array<Route>({
      kJsonMediaTypes},
     {"GET", "/v1/settings", "", kAdmin, DescribeSettings, kReadSettingsParameters, {}},
     {"POST", "/v1/settings", "", kAdmin, UpdateSettings, kSettingsParameters, kJsonMediaTypes},
+    {"GET", "/v1/indexes", "", kAdmin, ListIndexes, {}, {}},
+    {"POST", "/v1/indexes", "", kAdmin, AddIndex, kIndexParameters, kJsonMediaTypes},
+    {"POST", "/v1/indexes/drop", "", kAdmin, DropIndex, kIndexParameters, kJsonMediaTypes},
     {"GET", "/v1/retention", "", kMetrics, DescribeRetention, {}, {}},
     {"POST", "/v1/retention", "", kAdmin, UpdateRetention, kRetentionParameters, kJsonMediaTypes},
     {"GET", "/v1/nodes/", "/safe-to-stop", kAdmin, CheckNodeSafeToStop, {}, {}},

@@ -38,6 +38,7 @@ class PartSource final : public PostingSource {
   Status ReadPostings(std::vector<Posting>& postings, uint64_t& cost) override {
     postings.clear();
     const Status status = ReadNextBlock(postings, cost);
+    source_->CloseFile();  // A batch may have more parts than the process has descriptors.
     if (!status.ok()) failed_part_ = part_.part->GetInfo().id;
     return source_->AnnotateError(status);
   }

@@ -43,6 +43,9 @@ Status CheckSettings(const proto::Settings& settings) {
                               kLowestTransferRate, kHighestTransferRate, " bytes/s"));
   RETURN_IF_ERROR(
       CheckLimits("max_concurrent_seeds", values.max_concurrent_seeds, 1, kHighestSeedCount, ""));
+  RETURN_IF_ERROR(CheckLimits("the number of indexed fields",
+                              settings.indexed_fields().names_size(), 0, kMaxIndexedFieldCount,
+                              ""));
   return CheckLimits("rebuild_delay", values.rebuild_delay.count(), kLowestRebuildDelayMs,
                      kHighestRebuildDelayMs, " ms");
 }

@@ -10,6 +10,9 @@
 namespace waybill {
 
 inline constexpr uint32_t kHighestSeedCount = 1000;
+inline constexpr size_t kMaxIndexedFieldCount = 16;
+// Release 3 would drop the list of indexed fields from the settings.
+inline constexpr Feature kFieldIndexFeature{"an index on a field", 4};
 
 // proto::Settings, with the defaults filled in.
 struct Settings {

@@ -339,6 +339,10 @@ Status PlanSettings(const Topology& topology, const proto::Settings& changes,
                     proto::TopologyEffect& effect) {
   const proto::Settings& logged = topology.GetMessage().settings();
   proto::Settings settings = logged;
+  if (changes.has_indexed_fields()) {
+    RETURN_IF_ERROR(topology.CheckFeature(kFieldIndexFeature));
+    settings.clear_indexed_fields();
+  }
   settings.MergeFrom(changes);
   settings.DiscardUnknownFields();
   RETURN_IF_ERROR(CheckSettings(settings));

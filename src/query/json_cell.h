@@ -44,4 +44,18 @@ std::strong_ordering CompareJsonCells(std::string_view left, std::string_view ri
 // Returns the nearest double, which may be infinite, or NaN if cell is absent or not a number.
 double ConvertJsonCellToDouble(std::string_view cell);
 
+// Whether is_accepted holds for cell or, at any depth of arrays, for one of its elements.
+template <typename Predicate>
+bool HasAcceptedValue(std::string_view cell, const Predicate& is_accepted) {
+  if (is_accepted(cell)) return true;
+  if (!cell.starts_with('[')) return false;
+  for (std::string_view elements = GetJsonContents(cell); !elements.empty();) {
+    const std::string_view element = ConsumeJsonToken(elements);
+    if (!element.empty() && element != "null" && HasAcceptedValue(element, is_accepted)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace waybill

@@ -1,5 +1,8 @@
 #include "query/query_execution.h"
 
+#include <algorithm>
+#include <iterator>
+
 namespace waybill {
 namespace {
 
@@ -24,6 +27,15 @@ void QueryExecution::StartScan(const VisiblePart& part, ScanRanges ranges, Colum
   ranges.time_range = ranges.time_range.Intersect(input_.time_range);
   ranges.erasures = part.erasures;
   ranges.should_bypass_page_cache = input_.should_bypass_page_cache;
+  if (const auto listed = input_.part_hashes.find(part.part->GetInfo().id);
+      listed != input_.part_hashes.end()) {
+    scanned_hashes_.clear();
+    std::ranges::copy_if(listed->second, std::back_inserter(scanned_hashes_), [&](uint64_t hash) {
+      return ranges.hashes.empty() || std::ranges::binary_search(ranges.hashes, hash);
+    });
+    ranges.hashes = scanned_hashes_;
+    if (scanned_hashes_.empty()) ranges.hash_range = HashRange::MakeEmpty();
+  }
   scanner_ = ColumnScanner::Create(*part.part, ranges);
   visitor_ = &visitor;
   scanned_part_ = part.part->GetInfo().id;

@@ -6,6 +6,7 @@
 
 #include "part/column_scanner.h"
 #include "query/row_filter.h"
+#include "query/snapshot_provider.h"
 #include "runtime/clock.h"
 
 namespace waybill {
@@ -19,6 +20,7 @@ struct QueryInput {
   std::vector<uint64_t> shipment_hashes;  // As ScanRanges::hashes.
   LogIndex manifest_version = 0;          // Of parts.
   bool should_bypass_page_cache = false;  // Also set if parts is large.
+  PartHashes part_hashes;
 };
 
 // A query on one replica: a sequence of column scans, which can pause after any few thousand rows.
@@ -56,6 +58,7 @@ class QueryExecution {
 
  private:
   QueryInput input_;
+  std::vector<uint64_t> scanned_hashes_;
   std::unique_ptr<ColumnScanner> scanner_;
   ColumnVisitor* visitor_ = nullptr;
   PartId scanned_part_;

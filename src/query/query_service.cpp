@@ -8,6 +8,7 @@
 #include "query/aggregate_execution.h"
 #include "query/export_page.h"
 #include "query/latest_execution.h"
+#include "query/part_selection.h"
 #include "query/query_job.h"
 #include "query/scan_execution.h"
 
@@ -64,11 +65,6 @@ StatusOr<std::vector<ShipmentLookup>> MakeLatestLookups(const proto::LatestReque
                      MakeLookup(request.shipment_ids(index), time_range, /*is_descending=*/true));
   }
   return lookups;
-}
-
-IndexRuns GetDirectoryRuns(const SnapshotProvider& snapshots) {
-  const LocalIndex* directory = snapshots.GetShipmentDirectory();
-  return directory == nullptr ? nullptr : directory->GetRuns();
 }
 
 bool HasPartFiles(const ShipmentLookup& lookup) {
@@ -158,14 +154,28 @@ QueryService::QueryTask<Query> QueryService::RunJob(AdmissionQueue& queue, Lane 
   co_return std::move(result);
 }
 
-Task<StatusOr<std::vector<KeyMatch>>> QueryService::ProbeDirectory(std::vector<uint64_t> hashes) {
-  while (const IndexRuns runs = GetDirectoryRuns(snapshots_)) {
-    auto probe = [runs, hashes](ReadContext& context) {
-      return ProbeIndex(runs, hashes, context.GetMode(),
-                        [&] { return context.ChargeIndexProbe(); });
+Task<StatusOr<std::vector<KeyMatch>>> QueryService::ProbeRuns(IndexRuns runs,
+                                                              std::vector<uint64_t> hashes) {
+  // One job reads no more than a latest request may.
+  constexpr size_t kMaxJobKeyCount = kMaxLatestPartCount / kMinSelectionCost;
+  std::vector<KeyMatch> matches(hashes.size());
+  for (size_t first = 0; runs != nullptr && first < hashes.size(); first += kMaxJobKeyCount) {
+    const auto keys =
+        std::span(hashes).subspan(first, std::min(kMaxJobKeyCount, hashes.size() - first));
+    auto probe = [runs, keys = std::vector(keys.begin(), keys.end())](ReadContext& context) {
+      return ProbeIndex(runs, keys, context.GetMode(), [&] { return context.ChargeIndexProbe(); });
     };
-    auto matches = co_await RunLookup(std::move(probe), /*has_part_files=*/true, {});
-    if (!matches.ok() || runs == GetDirectoryRuns(snapshots_)) co_return matches;
+    CO_ASSIGN_OR_RETURN(auto job_matches,
+                        co_await RunLookup(std::move(probe), /*has_part_files=*/true, {}));
+    std::ranges::move(job_matches, matches.begin() + ptrdiff_t(first));
+  }
+  co_return matches;
+}
+
+Task<StatusOr<std::vector<KeyMatch>>> QueryService::ProbeDirectory(std::vector<uint64_t> hashes) {
+  while (const IndexRuns runs = snapshots_.GetDirectoryRuns()) {
+    auto matches = co_await ProbeRuns(runs, hashes);
+    if (!matches.ok() || runs == snapshots_.GetDirectoryRuns()) co_return matches;
   }
   co_return std::vector<KeyMatch>(hashes.size());
 }
@@ -189,8 +199,10 @@ Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(proto::Time
   const HashRange hash_range{lookup.hash, lookup.hash};
   CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(hash_range, request.options()));
   const TimePoint start_time = runtime_.clock.GetTime();
-  CO_ASSIGN_OR_RETURN(std::vector<KeyMatch> matches, co_await ProbeDirectory({lookup.hash}));
-  lookup.location.match = std::move(matches[0]);
+  if (snapshots_.GetDirectoryRuns() != nullptr) {
+    CO_ASSIGN_OR_RETURN(std::vector<KeyMatch> matches, co_await ProbeDirectory({lookup.hash}));
+    lookup.location.match = std::move(matches[0]);
+  }
   CO_ASSIGN_OR_RETURN(lookup.parts,
                       snapshots_.SelectShipmentParts(lookup.hash, lookup.time_range,
                                                      &lookup.recent_rows, lookup.location));
@@ -246,22 +258,6 @@ Task<StatusOr<proto::LatestResponse>> QueryService::HandleLatest(proto::LatestRe
       has_part_files, std::move(caller));
 }
 
-Status QueryService::SelectQueryParts(const proto::Filter& filter, QueryInput& input) {
-  std::vector<uint64_t>& hashes = input.shipment_hashes;
-  if (auto listed_hashes = ListShipmentHashes(filter)) {
-    hashes = std::move(*listed_hashes);
-    std::erase_if(hashes, [&](uint64_t hash) { return !input.hash_range.Contains(hash); });
-    if (hashes.empty()) return OkStatus();
-    input.hash_range = {hashes.front(), hashes.back()};
-  }
-  ShipmentLocation location;
-  ASSIGN_OR_RETURN(input.parts, hashes.size() == 1
-                                    ? snapshots_.SelectShipmentParts(hashes[0], input.time_range,
-                                                                     nullptr, location)
-                                    : snapshots_.SelectParts(input.hash_range, input.time_range));
-  return OkStatus();
-}
-
 template <typename Execution, typename Request, typename... Arguments>
 Task<StatusOr<std::shared_ptr<Execution>>> QueryService::RunQuery(const Request& request,
                                                                   RpcServer::Caller caller,
@@ -273,8 +269,8 @@ Task<StatusOr<std::shared_ptr<Execution>>> QueryService::RunQuery(const Request&
   CO_ASSIGN_OR_RETURN(const auto slot, scheduler_.AdmitQuery(request.control()));
   CO_ASSIGN_OR_RETURN(input.filter, RowFilter::Create(request.filter()));
   CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(input.hash_range, request.options()));
-  CO_ASSIGN_OR_RETURN(input.manifest_version, snapshots_.GetManifestVersion(input.hash_range));
-  CO_RETURN_IF_ERROR(SelectQueryParts(request.filter(), input));
+  CO_RETURN_IF_ERROR(co_await SelectQueryParts(
+      snapshots_, std::bind_front(&QueryService::ProbeRuns, this), request.filter(), input));
 
   auto execution =
       std::make_shared<Execution>(std::move(input), std::forward<Arguments>(arguments)...);

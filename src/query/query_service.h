@@ -64,6 +64,8 @@ class QueryService {
   template <typename Query>
   QueryTask<Query> RunJob(AdmissionQueue& queue, Lane lane, Duration timeout, Query query,
                           size_t max_result_bytes = SIZE_MAX);
+  // An IndexProber.
+  Task<StatusOr<std::vector<KeyMatch>>> ProbeRuns(IndexRuns runs, std::vector<uint64_t> hashes);
   // Returns the match of each hash in the shipment directory, as SnapshotProvider needs it if the
   // caller does not suspend first.
   Task<StatusOr<std::vector<KeyMatch>>> ProbeDirectory(std::vector<uint64_t> hashes);
@@ -80,8 +82,6 @@ class QueryService {
   Task<StatusOr<typename Execution::Response>> RunLatestQuery(const Request& request,
                                                               RpcServer::Caller caller,
                                                               Argument argument);
-  // Sets the parts and the shipment hashes of input.
-  Status SelectQueryParts(const proto::Filter& filter, QueryInput& input);
 
   // Selects the parts of a prefix of hash_range.
   StatusOr<RangeScan> SelectExportWindow(HashRange hash_range, TimeRange time_range);

@@ -35,20 +35,6 @@ bool HasNumber(FieldKind kind, const proto::Condition& condition) {
          std::ranges::any_of(condition.cells(), is_number);
 }
 
-// Whether is_accepted holds for cell or, at any depth of arrays, for one of its elements.
-template <typename Predicate>
-bool HasAcceptedValue(std::string_view cell, const Predicate& is_accepted) {
-  if (is_accepted(cell)) return true;
-  if (!cell.starts_with('[')) return false;
-  for (std::string_view elements = GetJsonContents(cell); !elements.empty();) {
-    const std::string_view element = ConsumeJsonToken(elements);
-    if (!element.empty() && element != "null" && HasAcceptedValue(element, is_accepted)) {
-      return true;
-    }
-  }
-  return false;
-}
-
 size_t CountConditions(const google::protobuf::RepeatedPtrField<proto::Condition>& conditions) {
   size_t count = conditions.size();
   for (const auto& condition : conditions)

@@ -3,13 +3,24 @@
 #include <optional>
 #include <vector>
 
-#include "index/local_index.h"
 #include "index/shipment_directory.h"
 #include "part/stamped_row_list.h"
 #include "proto/node.pb.h"
 #include "runtime/task.h"
 
 namespace waybill {
+
+// The only shipments whose rows a query can select.
+struct ShipmentList {
+  std::vector<uint64_t> hashes;   // Sorted.
+  std::vector<KeyMatch> matches;  // Of each hash, as ShipmentLocation::match.
+  // Unless it is empty, hashes is from the current runs of this field's index, and holds only for
+  // the parts that it covers.
+  std::string field;
+};
+
+// For some parts, the sorted hashes of the only shipments that need to be read there.
+using PartHashes = absl::btree_map<PartId, std::vector<uint64_t>>;
 
 // What the query layer needs from a node's replicas. Only the event loop thread may call it.
 class SnapshotProvider {
@@ -33,8 +44,16 @@ class SnapshotProvider {
                                                                  TimeRange& time_range,
                                                                  StampedRowList* recent_rows,
                                                                  ShipmentLocation& location) = 0;
-  // Null if there is none.
-  virtual const LocalIndex* GetShipmentDirectory() const { return nullptr; }
+  // As SelectParts, but may omit the parts, and the shipments of a part, that list excludes.
+  virtual StatusOr<std::vector<VisiblePart>> SelectListedParts(HashRange hash_range,
+                                                               TimeRange& time_range,
+                                                               const ShipmentList& /*list*/,
+                                                               PartHashes& /*part_hashes*/) {
+    return SelectParts(hash_range, time_range);
+  }
+  // Both are null while the index is absent or empty.
+  virtual IndexRuns GetDirectoryRuns() const { return nullptr; }
+  virtual IndexRuns GetFieldIndexRuns(const std::string& /*field*/) const { return nullptr; }
 
   // The version that a selection within hash_range would see now.
   virtual StatusOr<LogIndex> GetManifestVersion(HashRange hash_range) const = 0;

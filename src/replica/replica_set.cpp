@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "manifest/event_count.h"
+#include "query/index_status_method.h"
 
 namespace waybill {
 namespace {
@@ -37,6 +38,8 @@ void ReplicaSet::AddMethods(RpcServer& server) {
   });
   server.AddMethod(kNodeStatusMethod,
                    [this](proto::NodeStatusRequest) { return HandleNodeStatus(); });
+  server.AddMethod(kIndexStatusMethod,
+                   [this](proto::IndexStatusRequest) { return HandleIndexStatus(); });
   server.AddMethod(kPauseCommitsMethod, [this](const proto::PauseCommitsRequest& request) {
     return HandlePauseCommits(request);
   });
@@ -64,6 +67,7 @@ void ReplicaSet::Start(NodeContext& context, CoordinatorClient& coordinators,
   callbacks.on_topology = [this, set_topology = callbacks.on_topology](proto::Topology message) {
     set_topology(std::move(message));
     lifecycle_->FollowTopology();
+    if (indexes_) indexes_->FollowSettings();
   };
   session_.emplace(context, coordinators, std::move(callbacks));
   lifecycle_.emplace(context, *session_, std::move(hooks));
@@ -190,10 +194,21 @@ StatusOr<std::vector<VisiblePart>> ReplicaSet::SelectShipmentParts(uint64_t hash
     recent_rows = nullptr;
   }
   if (location.match)
-    replica->GetSearchIndex().GetCoverage().FollowDirectory(*GetShipmentDirectory());
+    replica->GetSearchIndex().GetCoverage().FollowDirectory(indexes_->GetShipmentDirectory());
   return replica->PinParts(replica->GetSearchIndex().SelectByShipment(
                                hash, time_range, state.GetHashRange(), recent_rows, &location),
                            {hash, hash}, time_range);
+}
+
+StatusOr<std::vector<VisiblePart>> ReplicaSet::SelectListedParts(HashRange hash_range,
+                                                                 TimeRange& time_range,
+                                                                 const ShipmentList& list,
+                                                                 PartHashes& part_hashes) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica(hash_range));
+  time_range = time_range.Intersect(replica->GetVisibleTimes());
+  return replica->PinParts(
+      indexes_->SelectListedParts(replica->GetState(), hash_range, time_range, list, part_hashes),
+      hash_range, time_range);
 }
 
 StatusOr<LogIndex> ReplicaSet::GetManifestVersion(HashRange hash_range) const {
@@ -243,6 +258,11 @@ Task<StatusOr<proto::AnnounceTopologyResponse>> ReplicaSet::HandleAnnouncement(L
   CO_RETURN_IF_ERROR(CheckServing());
   if (version > context_->topology->GetVersion()) session_->RequestTopology();
   co_return proto::AnnounceTopologyResponse();
+}
+
+Task<StatusOr<proto::IndexStatusResponse>> ReplicaSet::HandleIndexStatus() const {
+  CO_RETURN_IF_ERROR(CheckServing());
+  co_return indexes_->GetStatus();
 }
 
 Task<StatusOr<proto::NodeStatusResponse>> ReplicaSet::HandleNodeStatus() const {

@@ -56,8 +56,14 @@ class ReplicaSet : public SnapshotProvider {
   StatusOr<std::vector<VisiblePart>> SelectShipmentParts(uint64_t hash, TimeRange& time_range,
                                                          StampedRowList* recent_rows,
                                                          ShipmentLocation& location) override;
-  const LocalIndex* GetShipmentDirectory() const override {
-    return indexes_ ? &indexes_->GetShipmentDirectory() : nullptr;
+  StatusOr<std::vector<VisiblePart>> SelectListedParts(HashRange hash_range, TimeRange& time_range,
+                                                       const ShipmentList& list,
+                                                       PartHashes& part_hashes) override;
+  IndexRuns GetDirectoryRuns() const override {
+    return indexes_ ? indexes_->GetShipmentDirectory().GetRuns() : nullptr;
+  }
+  IndexRuns GetFieldIndexRuns(const std::string& field) const override {
+    return indexes_ ? indexes_->GetFieldIndexRuns(field) : nullptr;
   }
   StatusOr<LogIndex> GetManifestVersion(HashRange hash_range) const override;
   std::optional<int64_t> GetClusterTimeUs() const override {
@@ -79,6 +85,7 @@ class ReplicaSet : public SnapshotProvider {
                                                    RpcServer::Caller caller);
   Task<StatusOr<proto::ListPartsResponse>> HandleListParts(proto::ListPartsRequest request);
   Task<StatusOr<proto::NodeStatusResponse>> HandleNodeStatus() const;
+  Task<StatusOr<proto::IndexStatusResponse>> HandleIndexStatus() const;
   Task<StatusOr<proto::PauseCommitsResponse>> HandlePauseCommits(
       proto::PauseCommitsRequest request);
   Task<StatusOr<proto::AnnounceTopologyResponse>> HandleAnnouncement(LogIndex version);

@@ -273,6 +273,9 @@ def test_responses_match_their_schemas(cluster, tmp_path):
     call_operation_routes(client)
     key_id = client.call("POST /v1/keys", {"role": "read", "name": "test"})["id"]
     client.call("GET /v1/keys")
+    client.call("POST /v1/indexes", {"field": "order_number"})
+    client.call("GET /v1/indexes")
+    client.call("POST /v1/indexes/drop", {"field": "order_number"})
     client.call("POST /v1/keys/{id}/revoke", None, key_id)
     call_backup_and_retention_routes(client, tmp_path / "backups")
     client.call("GET /v1/cluster", history=300)

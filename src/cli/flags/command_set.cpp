@@ -193,6 +193,7 @@ int RunCommandLine(int argument_count, const char* const* arguments) {
   AddEtcdCommands(commands);
   AddCertsCommands(commands);
   AddOperationCommands(commands);
+  AddIndexCommands(commands);
   AddKeyCommands(commands);
   AddCompletionCommand(commands);
   AddBackupCommands(commands);

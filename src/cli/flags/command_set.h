@@ -81,6 +81,7 @@ void AddOperationCommands(CommandSet& commands);  // After AddServerCommands.
 void AddCertsCommands(CommandSet& commands);
 void AddCompletionCommand(CommandSet& commands);
 void AddBackupCommands(CommandSet& commands);
+void AddIndexCommands(CommandSet& commands);
 void AddKeyCommands(CommandSet& commands);
 void AddLocalCommands(CommandSet& commands);
 void AddClientCommands(CommandSet& commands);

@@ -158,6 +158,8 @@ Task<StatusOr<proto::UpdateSettingsResponse>> OperationHandler::UpdateSettings(
   const proto::Settings& settings = state_.GetTopology()->GetMessage().settings();
   ToProto(FromProto(settings), response.mutable_settings());
   response.mutable_settings()->set_revision(settings.revision());
+  if (settings.has_indexed_fields())
+    *response.mutable_settings()->mutable_indexed_fields() = settings.indexed_fields();
   co_return response;
 }
 

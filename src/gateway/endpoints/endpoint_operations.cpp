@@ -116,14 +116,6 @@ StatusOr<uint64_t> GetOperationId(const EndpointCall& call) {
                    QuoteText(call.path_argument));
 }
 
-Task<StatusOr<proto::Settings>> SendSettings(EndpointCall& call, proto::Settings changes) {
-  proto::UpdateSettingsRequest request;
-  *request.mutable_changes() = std::move(changes);
-  CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await call.router.CallCoordinator(kUpdateSettingsMethod, request));
-  co_return response.settings();
-}
-
 }  // namespace
 
 EndpointResult SubmitOperation(EndpointCall& call) {
@@ -169,6 +161,14 @@ EndpointResult CancelOperation(EndpointCall& call) {
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await call.router.CallCoordinator(kCancelOperationMethod, request));
   co_return MakeJsonResponse(RenderOperation(response.status()));
+}
+
+Task<StatusOr<proto::Settings>> SendSettings(EndpointCall& call, proto::Settings changes) {
+  proto::UpdateSettingsRequest request;
+  *request.mutable_changes() = std::move(changes);
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await call.router.CallCoordinator(kUpdateSettingsMethod, request));
+  co_return response.settings();
 }
 
 EndpointResult DescribeSettings(EndpointCall& call) {

@@ -1,6 +1,7 @@
 #include "replica/index/index_updater.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/log.h"
 #include "runtime/backoff.h"
@@ -9,8 +10,10 @@
 namespace waybill {
 namespace {
 
-// Each open part of a batch takes a descriptor, a read buffer and its dictionary.
-constexpr size_t kMaxBatchPartCount = 32;
+// Each part of a batch takes up to kMaxBufferBytes, for its read buffer and its dictionary.
+constexpr uint64_t kMaxBufferBytes = 512 * kKiB;
+constexpr uint64_t kMaxBatchBufferBytes = 16 * kMiB;
+constexpr size_t kMaxBatchPartCount = 1024;
 // In units of IndexOptions::idle_delay.
 constexpr int kPollsPerDelay = 8;
 constexpr int kDelaysPerCleanup = 4;
@@ -33,6 +36,7 @@ Task<> IndexUpdater::RunUpdates() {
   Backoff backoff(delay / kPollsPerDelay, delay * kDelaysPerRetry);
   while (true) {
     const StatusOr<bool> has_backlog = co_await UpdateIndex();
+    last_error_ = has_backlog.status();
     if (has_backlog.ok()) {
       backoff.Reset();
       if (*has_backlog) continue;
@@ -61,6 +65,10 @@ Task<StatusOr<bool>> IndexUpdater::UpdateIndex() {
   }
   status.Update(co_await index_.Compact(status.ok() && batch.has_backlog));
   CO_RETURN_IF_ERROR(status);
+  is_built_ |= !batch.has_backlog && retry_times_.empty() &&
+               std::ranges::all_of(context_.shard_states, [](const ShardState* state) {
+                 return state->IsRetired() || state->GetVersion() != 0;
+               });
   co_return batch.has_backlog;
 }
 
@@ -75,6 +83,40 @@ void IndexUpdater::ForgetDeletedParts() {
   std::erase_if(retry_times_, [now](const auto& element) { return element.second <= now; });
 }
 
+bool IndexUpdater::IsCovered(const PartIndex::Day& day) const {
+  return reset_count_ == index_.GetResetCount() && covered_revisions_.contains(day.revision);
+}
+
+PartIndex::PartList IndexUpdater::ListUncoveredParts(const ShardState& state) const {
+  PartIndex::PartList parts;
+  for (const auto& [key, part] : state.GetIndex().GetInsertParts()) parts.push_back(part);
+  for (const auto& [day_key, day] : state.GetIndex().GetDays()) {
+    if (IsCovered(day)) continue;
+    for (const LivePart* part : day.parts) {
+      if (part->entry.level > 0 && index_.FindPart(part->entry.part) == nullptr)
+        parts.push_back(part);
+    }
+  }
+  return parts;
+}
+
+void IndexUpdater::FillStatus(proto::IndexStatusResponse::Index& status) const {
+  status.set_byte_count(index_.GetByteCount());
+  status.set_is_built(is_built_);
+  status.mutable_error()->assign(GetMessage(last_error_));
+  uint64_t row_count = 0;
+  uint64_t uncovered_row_count = 0;
+  for (const ShardState* state : context_.shard_states) {
+    if (state->IsRetired()) continue;
+    for (const auto& [id, part] : state->GetIndex().GetParts())
+      row_count += part.entry.part.row_count;
+    for (const LivePart* part : ListUncoveredParts(*state))
+      uncovered_row_count += part->entry.part.row_count;
+  }
+  status.set_row_count(row_count);
+  status.set_indexed_row_count(row_count - uncovered_row_count);
+}
+
 IndexUpdater::Batch IndexUpdater::SelectBatch() {
   struct Candidate {
     std::shared_ptr<const Part> part;
@@ -82,19 +124,20 @@ IndexUpdater::Batch IndexUpdater::SelectBatch() {
   };
   if (std::exchange(reset_count_, index_.GetResetCount()) != index_.GetResetCount()) {
     covered_revisions_.clear();
+    is_built_ = false;
   }
   const TimePoint now = context_.GetTime();
-  std::map<DayKey, uint64_t> covered_revisions;
+  std::set<uint64_t> covered_revisions;
   std::map<PartId, Candidate> candidates;
+  size_t due_count = 0;
   for (const ShardState* state : context_.shard_states) {
     if (state->IsRetired()) continue;
-    for (const auto& [day_key, day] : state->GetIndex().GetDays()) {
-      const DayKey key(state->GetShardId(), state->GetReplicaId(), day_key);
-      const auto known = covered_revisions_.find(key);
-      const bool is_unchanged = known != covered_revisions_.end() && known->second == day.revision;
+    for (const auto& [day_key, day] : state->GetIndex().GetDays() | std::views::reverse) {
+      // The older days are left to later batches.
+      if (due_count > kMaxBatchPartCount && !IsCovered(day)) continue;
       const bool is_idle = now - day.last_insert_time >= context_.options.index.idle_delay;
       bool is_covered = true;
-      for (const LivePart* part : is_unchanged ? std::span<const LivePart* const>() : day.parts) {
+      for (const LivePart* part : IsCovered(day) ? std::span<const LivePart* const>() : day.parts) {
         if (part->entry.level == 0 || index_.FindPart(part->entry.part) != nullptr) continue;
         is_covered = false;
         if (!part->stored) continue;
@@ -102,10 +145,13 @@ IndexUpdater::Batch IndexUpdater::SelectBatch() {
           if (retry_times_.contains(source->GetInfo().id)) continue;
           Candidate& candidate = candidates[source->GetInfo().id];
           candidate.part = std::move(source);
-          candidate.is_due |= is_idle || now - part->listed_time >= schedule_.max_part_age;
+          if (candidate.is_due) continue;
+          candidate.is_due = is_idle || now - part->listed_time >= schedule_.max_part_age ||
+                             (schedule_.is_eager_at_start && !is_built_);
+          due_count += candidate.is_due;
         }
       }
-      if (is_covered) covered_revisions.emplace(key, day.revision);
+      if (is_covered) covered_revisions.insert(day.revision);
     }
   }
   covered_revisions_ = std::move(covered_revisions);
@@ -124,9 +170,13 @@ IndexUpdater::Batch IndexUpdater::SelectBatch() {
   std::ranges::stable_sort(batch.parts, std::greater(),
                            [](const auto& part) { return part->GetInfo().time_range.last; });
   size_t part_count = 0;
-  for (row_count = 0; part_count < std::min(batch.parts.size(), kMaxBatchPartCount) &&
-                      row_count < schedule_.max_batch_row_count;) {
-    row_count += batch.parts[part_count++]->GetInfo().row_count;
+  row_count = 0;
+  for (uint64_t buffer_bytes = 0; part_count < std::min(batch.parts.size(), kMaxBatchPartCount) &&
+                                  row_count < schedule_.max_batch_row_count &&
+                                  buffer_bytes < kMaxBatchBufferBytes;) {
+    const PartInfo& info = batch.parts[part_count++]->GetInfo();
+    row_count += info.row_count;
+    buffer_bytes += std::min(info.byte_count, kMaxBufferBytes);
   }
   batch.has_backlog = part_count < batch.parts.size();
   batch.parts.resize(part_count);

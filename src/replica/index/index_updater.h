@@ -1,9 +1,10 @@
 #pragma once
 
 #include <map>
-#include <tuple>
+#include <set>
 
 #include "index/local_index.h"
+#include "proto/index.pb.h"
 #include "replica/state/shard_state.h"
 
 namespace waybill {
@@ -14,6 +15,8 @@ struct IndexSchedule {
   Duration max_part_age{};
   // All parts are indexed once those that wait have this many rows.
   uint64_t max_waiting_row_count = UINT64_MAX;
+  // All parts are indexed until the index has first caught up, so that an operator can wait for it.
+  bool is_eager_at_start = false;
   // An empty index stays so for fewer parts.
   size_t min_part_count = 1;
   // Ends a batch of parts, all of which stay pinned until their run is written.
@@ -28,10 +31,11 @@ class IndexUpdater {
 
   LocalIndex& GetIndex() { return index_; }
   const LocalIndex& GetIndex() const { return index_; }
+  // Its cost depends on the days and on the parts of those that have changed.
+  PartIndex::PartList ListUncoveredParts(const ShardState& state) const;
+  void FillStatus(proto::IndexStatusResponse::Index& status) const;
 
  private:
-  using DayKey = std::tuple<ShardId, ReplicaId, int64_t>;
-
   struct Batch {
     LocalIndex::PartList parts;
     bool has_backlog = false;
@@ -41,15 +45,18 @@ class IndexUpdater {
   // Returns whether further parts are waiting.
   Task<StatusOr<bool>> UpdateIndex();
   void ForgetDeletedParts();
+  bool IsCovered(const PartIndex::Day& day) const;
   Batch SelectBatch();
 
   NodeContext& context_;
   const IndexSchedule schedule_;
   LocalIndex index_;
   bool is_loaded_ = false;
+  bool is_built_ = false;
+  Status last_error_;
   TimePoint next_cleanup_time_ = TimePoint::min();
   // The revisions at which all merged parts of a day were covered, as of reset_count_.
-  std::map<DayKey, uint64_t> covered_revisions_;
+  std::set<uint64_t> covered_revisions_;
   uint64_t reset_count_ = 0;
   // The parts that could not be read, until they are tried again.
   std::map<PartId, TimePoint> retry_times_;

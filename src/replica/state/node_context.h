@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <set>
 #include <string>
@@ -65,6 +66,9 @@ struct NodeContext {
   // The replicas with ReplicaReport.has_deferred_entries: local ones, and as the coordinator lists.
   std::set<ReplicaId> deferring_replica_ids;
   std::set<ReplicaId> deferring_peer_ids;
+
+  // Called with a valid edit before the replica's PartIndex has it, if it is set.
+  std::function<void(const ShardState&, const proto::ShardEdit&)> on_edit;
 
   TimePoint GetTime() const { return runtime.clock.GetTime(); }
 };

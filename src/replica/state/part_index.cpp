@@ -1,6 +1,16 @@
 #include "replica/state/part_index.h"
 
+#include <atomic>
+
 namespace waybill {
+namespace {
+
+uint64_t GenerateRevision() {
+  static std::atomic<uint64_t> last_revision = 0;
+  return last_revision.fetch_add(1, std::memory_order_relaxed) + 1;
+}
+
+}  // namespace
 
 LivePart& PartIndex::InsertPart(const ManifestEntry& entry, TimePoint now) {
   const auto [iterator, is_new] = parts_.try_emplace(entry.part.id, LivePart{entry, now});
@@ -9,7 +19,7 @@ LivePart& PartIndex::InsertPart(const ManifestEntry& entry, TimePoint now) {
   search_index_.AddPart(part);
   Day& day = days_[GetDayKey(entry)];
   day.parts.push_back(&part);
-  day.revision = ++revision_;
+  day.revision = GenerateRevision();
   if (entry.insert_versions.last > day.last_insert_version) {
     day.last_insert_version = entry.insert_versions.last;
     day.last_insert_time = now;
@@ -32,7 +42,7 @@ void PartIndex::ErasePart(PartId id) {
   search_index_.RemovePart(part);
   const auto day = days_.find(GetDayKey(entry));
   std::erase(day->second.parts, &part);
-  day->second.revision = ++revision_;
+  day->second.revision = GenerateRevision();
   if (day->second.parts.empty()) days_.erase(day);
   if (entry.level == 0) {
     insert_parts_.erase({entry.insert_versions.last, id});

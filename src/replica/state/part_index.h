@@ -23,7 +23,7 @@ class PartIndex {
 
   struct Day {
     PartList parts;
-    uint64_t revision = 0;  // Changes whenever parts does, and never repeats.
+    uint64_t revision = 0;  // Changes whenever parts does, and never repeats in the process.
     LogIndex last_insert_version = 0;
     TimePoint last_insert_time;  // When last_insert_version last rose.
   };
@@ -51,7 +51,6 @@ class PartIndex {
   absl::btree_map<int64_t, Day> days_;
   InsertPartMap insert_parts_;
   uint64_t insert_part_bytes_ = 0;
-  uint64_t revision_ = 0;
 };
 
 }  // namespace waybill

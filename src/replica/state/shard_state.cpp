@@ -132,6 +132,7 @@ bool ShardState::ApplyEdit(const proto::ShardEdit& edit) {
                                       {"error", status}});
     return false;
   }
+  if (context_.on_edit) context_.on_edit(*this, edit);
   // Adding first keeps a day's statistics when a merge replaces all of its parts.
   for (const proto::ManifestEntry& added : edit.added()) {
     const ManifestEntry entry = FromProto(added);

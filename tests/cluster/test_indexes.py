@@ -1,0 +1,157 @@
+"""An index on a field never changes which events match, whatever happens to its files."""
+
+import itertools
+import json
+
+import pytest
+
+from harness import disk_faults
+from harness.commands import BINARY_PATH
+from harness.events import make_event
+from harness.operations import add_node_beside, run_operation
+from harness.releases import get_previous_binary
+from harness.single_shard import NODE_NAMES, merge_insert_parts
+from harness.waiting import wait_until
+
+ORDER_COUNT = 50
+REBUILD_MESSAGE = "rebuilding a damaged index"
+
+
+class Orders:
+    """Saves events whose references repeat across rounds, and checks queries on them."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.events = []
+        self.rounds = itertools.count()
+
+    def make_events(self, event_count=ORDER_COUNT):
+        round_index = next(self.rounds)
+        events = [
+            make_event(
+                f"S-{round_index % 3}-{index}",
+                round_index * 1000 + index,
+                references=[{"type": "po", "value": f"PO-{index}"}, {"value": round_index}],
+            )
+            for index in range(event_count)
+        ]
+        self.events += events
+        return events
+
+    def save_merged_round(self):
+        self.cluster.get_api().save_events(self.make_events())
+        merge_insert_parts(self.cluster, lambda: self.make_events(1))
+
+    def query(self, where, node_name="node-0", **members):
+        api = self.cluster.get_api(node_name)
+        query = {"where": where, "consistency": "strong", **members}
+        return api.run_query("/v1/query", query).parse_json()["events"]
+
+    def assert_matches(self, node_names=NODE_NAMES):
+        for name, value in itertools.product(node_names, ["PO-0", "PO-7", "PO-none", 1]):
+            expected = [
+                event
+                for event in self.events
+                if value in [reference["value"] for reference in event["references"]]
+            ]
+            assert self.query({"references.value": value}, name) == expected
+            assert self.query({"references": {"match": {"value": value}}}, name) == expected
+
+
+def list_index_files(cluster, node_name):
+    return sorted(cluster.get_data_directory(node_name).glob("indexes/field-*/*"))
+
+
+def add_index(cluster):
+    return cluster.run_json_command("index", "add", "references.value", "--wait")
+
+
+@pytest.fixture
+def orders(new_cluster):
+    new_cluster.bring_up("--shards", 1)
+    orders = Orders(new_cluster)
+    orders.save_merged_round()
+    index = add_index(new_cluster)["indexes"][1]
+    assert (index["state"], index["indexed_percent"]) == ("ready", 100)
+    return orders
+
+
+def test_index_spares_the_parts_without_a_match(orders):
+    cluster = orders.cluster
+    with cluster.pause_processes(*NODE_NAMES):
+        for name in NODE_NAMES:
+            for path in disk_faults.list_part_files(cluster.get_data_directory(name)):
+                disk_faults.flip_bit(path, path.stat().st_size - 1)
+    assert orders.query({"references.value": ["PO-none", "PO-other"]}) == []
+    scan = json.dumps({"where": {"references.type": "none"}})
+    assert cluster.get_api().post_body("/v1/query", scan, "application/json").status_code == 503
+
+
+def test_matches_survive_merges_and_a_split(orders):
+    for _ in range(3):
+        orders.save_merged_round()
+    orders.cluster.get_api().save_events(orders.make_events())
+    orders.assert_matches()
+    latest_events = {
+        event["shipment_id"]: event for event in orders.events if event["shipment_id"][-2:] == "-7"
+    }
+    found = orders.query({"references.value": "PO-7"}, source="latest")
+    assert {event["shipment_id"]: event for event in found} == latest_events
+    run_operation(orders.cluster, "shard", "split", 1)
+    orders.assert_matches()
+
+
+def test_new_replica_builds_the_index(orders):
+    cluster = orders.cluster
+    name = add_node_beside(cluster, "node-2")
+    run_operation(cluster, "node", "replace", "node-2", name)
+    orders.assert_matches([name])
+    assert add_index(cluster)["changed"] is False
+
+
+@pytest.mark.parametrize("file_index", [0, -1])
+def test_damaged_index_is_rebuilt(orders, file_index):
+    cluster = orders.cluster
+    cluster.run_command("local", "stop", *NODE_NAMES)
+    for name in NODE_NAMES:
+        disk_faults.flip_bit(list_index_files(cluster, name)[file_index], 20)
+    cluster.bring_up()
+
+    def has_noticed():
+        orders.assert_matches(["node-0"])
+        return any(REBUILD_MESSAGE in cluster.read_log(name) for name in NODE_NAMES)
+
+    wait_until(has_noticed, "the report of the damage")
+    add_index(cluster)
+    orders.assert_matches()
+
+
+def test_old_copy_of_an_index_hides_nothing(orders, tmp_path):
+    cluster = orders.cluster
+    directory = cluster.get_data_directory("node-0") / "indexes"
+    with cluster.pause_processes("node-0"):
+        disk_faults.copy_directory(directory, tmp_path / "indexes")
+    cluster.wait_until_healthy()
+    orders.save_merged_round()
+    cluster.kill_processes("node-0")
+    disk_faults.copy_directory(tmp_path / "indexes", directory)
+    cluster.start_processes("node-0")
+    cluster.wait_until_healthy()
+    orders.assert_matches()
+
+
+def test_drop_removes_the_files(orders):
+    cluster = orders.cluster
+    result = cluster.run_json_command("index", "drop", "references.value")
+    assert result["changed"] and [row["field"] for row in result["indexes"]] == ["shipment_id"]
+    wait_until(lambda: not list_index_files(cluster, "node-0"), "the removal of the files")
+    orders.assert_matches()
+    assert "had no index" in cluster.run_command("index", "drop", "references.value").stderr
+    refusal = cluster.run_command("index", "add", "weight_kg", expected_exit_code=1)
+    assert "only equality" in refusal.stderr
+
+
+def test_index_needs_a_finalized_upgrade(new_cluster):
+    new_cluster.bring_up("--shards", 1, "--binary", get_previous_binary())
+    new_cluster.run_command("local", "upgrade", "--binary", BINARY_PATH)
+    assert "finalize" in new_cluster.run_command("index", "add", "a", expected_exit_code=1).stderr
