@@ -84,7 +84,8 @@ def test_index_spares_the_parts_without_a_match(orders):
                 disk_faults.flip_bit(path, path.stat().st_size - 1)
     assert orders.query({"references.value": ["PO-none", "PO-other"]}) == []
     scan = json.dumps({"where": {"references.type": "none"}})
-    assert cluster.get_api().post_body("/v1/query", scan, "application/json").status_code == 503
+    headers = {"Content-Type": "application/json"}
+    assert cluster.get_api().send_request("POST", "/v1/query", scan, headers).status_code == 503
 
 
 def test_matches_survive_merges_and_a_split(orders):
