@@ -10,6 +10,8 @@
 namespace waybill {
 namespace {
 
+constexpr Feature kLocalIndexFeature{"a local index", 4};
+
 // Each part of a batch takes up to kMaxBufferBytes, for its read buffer and its dictionary.
 constexpr uint64_t kMaxBufferBytes = 512 * kKiB;
 constexpr uint64_t kMaxBatchBufferBytes = 16 * kMiB;
@@ -49,6 +51,7 @@ Task<> IndexUpdater::RunUpdates() {
 }
 
 Task<StatusOr<bool>> IndexUpdater::UpdateIndex() {
+  if (!context_.topology->HasFeature(kLocalIndexFeature)) co_return false;
   if (!is_loaded_) CO_RETURN_IF_ERROR(co_await index_.Load());
   is_loaded_ = true;
   if (!context_.store.IsMaintenanceStarted()) co_return false;
