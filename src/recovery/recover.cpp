@@ -147,19 +147,16 @@ class Recovery {
         replica_survey_(clock_, rpc_, options_.timeout) {}
 
   Task<StatusOr<RecoverResult>> RunSteps() {
-    CO_ASSIGN_OR_RETURN(RecoverResult result, co_await RebuildLog(options_.should_force));
-    Status status = co_await VerifyParts();
-    if (absl::IsDataLoss(status) && options_.allows_data_loss) {
-      ReportProgress("some parts have no intact copy; recovering again without them");
-      CO_ASSIGN_OR_RETURN(result, co_await RebuildLog(/*should_force=*/true));
-      status = co_await VerifyParts();
-    }
-    CO_RETURN_IF_ERROR(AddContext(status, "the log is recovered, but verifying its parts failed"));
-    co_return result;
+    CO_RETURN_IF_ERROR(co_await RebuildLog(options_.should_force));
+    StatusOr<RecoverResult> result = co_await RestoreAndVerifyParts();
+    if (!absl::IsDataLoss(result.status()) || !options_.allows_data_loss) co_return result;
+    ReportProgress("some parts have no intact copy; recovering again without them");
+    CO_RETURN_IF_ERROR(co_await RebuildLog(/*should_force=*/true));
+    co_return co_await RestoreAndVerifyParts();
   }
 
  private:
-  Task<StatusOr<RecoverResult>> RebuildLog(bool should_force) {
+  Task<Status> RebuildLog(bool should_force) {
     current_ranges_ = {};
     has_started_epoch_ = false;
     for (int attempt = 1;; ++attempt) {
@@ -182,15 +179,19 @@ class Recovery {
         co_return status;
       }
     }
-    co_return co_await WaitForRestores();
+    co_return OkStatus();
   }
 
-  Task<Status> VerifyParts() {
+  Task<StatusOr<RecoverResult>> RestoreAndVerifyParts() {
+    CO_ASSIGN_OR_RETURN(RecoverResult result, co_await WaitForRestores());
     ReportProgress(
         "every shard serves again; reading one copy of each part, which `waybill verify` can do "
         "instead");
-    return VerifyRecoveredParts(clock_, coordinators_, replica_survey_,
-                                std::exchange(plan_.pending_parts, {}), options_.timeout);
+    const Status status =
+        co_await VerifyRecoveredParts(clock_, coordinators_, replica_survey_,
+                                      std::exchange(plan_.pending_parts, {}), options_.timeout);
+    CO_RETURN_IF_ERROR(AddContext(status, "the log is recovered, but verifying its parts failed"));
+    co_return result;
   }
 
   void ReportProgress(const std::string& line) const {

@@ -45,6 +45,17 @@ class RecoverTest : public RecoveryFixture {
     return ids;
   }
 
+  std::set<PartId> ListUnavailableParts() {
+    const proto::ClusterStatusResponse status = GetStatus(DrawRunningNode());
+    std::set<PartId> ids;
+    for (const proto::NodeStatus& node : status.nodes()) {
+      for (const proto::ReplicaReport& report : node.reports()) {
+        for (const proto::PartId& id : report.unavailable_parts()) ids.insert(FromProto(id));
+      }
+    }
+    return ids;
+  }
+
   // Ends after the log is complete, and before replica has restored its quarantine.
   void InterruptAfterUpload(Server& replica) {
     RestartOnLog({});
@@ -313,10 +324,16 @@ TEST_P(RecoverTest, FailsIfTheOnlyCopiesAreRemovedAfterTheSurvey) {
   }
   RunFor(1s);  // A coordinator that does not append lags behind the log.
   // An erased part that never committed has no other copy, and looks like an acknowledged one.
-  if (const std::set<PartId> pending_ids = ListPendingParts(); !pending_ids.empty()) {
+  const std::set<PartId> pending_ids = ListPendingParts();
+  // Neither has a listed part that replicas[2] had merged. The duplicate check of the pending parts
+  // needs its rows, so those stay pending even with a copy.
+  std::set<PartId> lost_ids = ListUnavailableParts();
+  for (const PartId id : pending_ids) lost_ids.erase(id);
+  if (lost_ids.empty()) lost_ids = pending_ids;
+  if (!lost_ids.empty()) {
     ASSERT_FALSE(status.ok());
     for (const std::set<PartId>& ids : ListKeptParts()) {
-      for (const PartId id : pending_ids) EXPECT_FALSE(ids.contains(id));
+      for (const PartId id : lost_ids) EXPECT_FALSE(ids.contains(id));
     }
     options = MakeRecoverOptions();
     options.allows_data_loss = true;
@@ -338,6 +355,22 @@ TEST_P(RecoverTest, LossOfEveryCopyAfterAnInterruptionIsReported) {
   if (status.ok() || absl::IsAlreadyExists(status)) return ExpectAllEvents();
   EXPECT_THAT(GetMessage(status), HasSubstr("no running replica has an intact copy"));
   EXPECT_FALSE(CountEvents(DrawRunningNode(), proto::CONSISTENCY_STRONG).ok());
+}
+
+TEST_P(RecoverTest, RepeatedRunReportsTheLostPartsOfTheLastEpoch) {
+  StopLoad();
+  RunFor(3s);
+  RestartOnLog({});
+  ExpectRecovery();
+  for (Server* node : cluster_.GetNodes()) StopServer(*node);
+  for (Server* node : cluster_.GetNodes()) {
+    for (const std::string_view name : {kSegmentsDirectoryName, kPartsDirectoryName}) {
+      node->process.GetDisk().EraseDirectory(GetDataPath(name));
+    }
+    StartServer(*node);
+  }
+  RunFor(world_.GetRandom().DrawDuration({0s, 10s}));
+  EXPECT_THAT(GetMessage(Recover().status()), HasSubstr("no running replica has an intact copy"));
 }
 
 TEST_P(RecoverTest, ReplicaLostDuringTheRestoreNeedsForce) {
