@@ -32,7 +32,8 @@ std::vector<std::shared_ptr<QueryExecution>> AggregateExecution::MakeWorkers(siz
     QueryInput worker_input{.hash_range = input.hash_range,
                             .time_range = input.time_range,
                             .filter = RowFilter::Create(request_.filter()).value(),
-                            .should_bypass_page_cache = input.should_bypass_page_cache};
+                            .should_bypass_page_cache = input.should_bypass_page_cache,
+                            .part_hashes = input.part_hashes};
     workers_.push_back(std::make_shared<AggregateExecution>(
         std::move(worker_input), GroupTable::Create(request_.grouping()).value(), request_));
     workers_.back()->queue_ = queue_;
