@@ -9,7 +9,6 @@
 #include "coordinator_client/coordinator_client.h"
 #include "coordinator_client/last_inserts_method.h"
 #include "coordinator_client/process_probe.h"
-#include "health/cluster_health.h"
 #include "manifest/pending_parts.h"
 #include "manifest/quorum.h"
 #include "manifest/upgrade_rules.h"
@@ -41,24 +40,6 @@ const proto::NodeStatus& FindNodeStatus(const proto::ClusterStatusResponse& stat
   return node == status.nodes().end() ? proto::NodeStatus::default_instance() : *node;
 }
 
-// An interrupted recovery can end by itself, although the last copies were lost after its survey.
-Status CheckNoPartIsUnavailable(const proto::ClusterStatusResponse& status) {
-  const ClusterHealth health(status);
-  for (const ShardHealth& shard : health.GetShards()) {
-    if (std::ranges::any_of(shard.replicas, [](const ReplicaHealth& replica) {
-          return replica.report->unavailable_parts().empty();
-        })) {
-      continue;
-    }
-    return MakeError(StatusCode::kDataLoss,
-                     "the log is intact, but no running replica has an intact copy of part {} of "
-                     "shard {}; put the file back, or run `waybill accept-loss`",
-                     FromProto(shard.replicas.front().report->unavailable_parts(0)),
-                     shard.message->id());
-  }
-  return OkStatus();
-}
-
 std::vector<std::string> ListAbsentNodes(const proto::ClusterStatusResponse& status) {
   std::set<NodeId> ids;
   for (const proto::Shard& shard : status.topology().shards()) {
@@ -84,6 +65,13 @@ void RemoveLostCoordinators(const std::vector<std::string>& addresses, proto::To
            !named_addresses.contains(process.rpc_address());
   };
   processes.erase(std::remove_if(processes.begin(), processes.end(), is_lost), processes.end());
+}
+
+bool HasMissingParts(const proto::ClusterStatusResponse& status) {
+  return std::ranges::any_of(status.nodes(), [](const proto::NodeStatus& node) {
+    return node.is_up() &&
+           std::ranges::any_of(node.reports(), &proto::ReplicaReport::missing_part_count);
+  });
 }
 
 // A part of which every surveyed replica has a file enters the manifest unread.
@@ -147,16 +135,20 @@ class Recovery {
         replica_survey_(clock_, rpc_, options_.timeout) {}
 
   Task<StatusOr<RecoverResult>> RunSteps() {
-    CO_RETURN_IF_ERROR(co_await RebuildLog(options_.should_force));
-    StatusOr<RecoverResult> result = co_await RestoreAndVerifyParts();
+    StatusOr<RecoverResult> result = co_await RebuildAndVerify(options_.should_force);
     if (!absl::IsDataLoss(result.status()) || !options_.allows_data_loss) co_return result;
     ReportProgress("some parts have no intact copy; recovering again without them");
-    CO_RETURN_IF_ERROR(co_await RebuildLog(/*should_force=*/true));
-    co_return co_await RestoreAndVerifyParts();
+    co_return co_await RebuildAndVerify(/*should_force=*/true);
   }
 
  private:
-  Task<Status> RebuildLog(bool should_force) {
+  Task<StatusOr<RecoverResult>> RebuildAndVerify(bool should_force) {
+    CO_ASSIGN_OR_RETURN(RecoverResult result, co_await RebuildLog(should_force));
+    CO_RETURN_IF_ERROR(co_await VerifyParts());
+    co_return result;
+  }
+
+  Task<StatusOr<RecoverResult>> RebuildLog(bool should_force) {
     current_ranges_ = {};
     has_started_epoch_ = false;
     for (int attempt = 1;; ++attempt) {
@@ -179,19 +171,17 @@ class Recovery {
         co_return status;
       }
     }
-    co_return OkStatus();
+    co_return co_await WaitForRestores();
   }
 
-  Task<StatusOr<RecoverResult>> RestoreAndVerifyParts() {
-    CO_ASSIGN_OR_RETURN(RecoverResult result, co_await WaitForRestores());
+  Task<Status> VerifyParts() {
     ReportProgress(
         "every shard serves again; reading one copy of each part, which `waybill verify` can do "
         "instead");
-    const Status status =
+    co_return AddContext(
         co_await VerifyRecoveredParts(clock_, coordinators_, replica_survey_,
-                                      std::exchange(plan_.pending_parts, {}), options_.timeout);
-    CO_RETURN_IF_ERROR(AddContext(status, "the log is recovered, but verifying its parts failed"));
-    co_return result;
+                                      std::exchange(plan_.pending_parts, {}), options_.timeout),
+        "the log is recovered, but verifying its parts failed");
   }
 
   void ReportProgress(const std::string& line) const {
@@ -222,7 +212,11 @@ class Recovery {
         if (!grace_end) grace_end = now + options_.grace_period;
         // A node that has not registered yet may still prove that the log has regressed.
         if (ListAbsentNodes(*status).empty() || now >= *grace_end) {
-          CO_RETURN_IF_ERROR(CheckNoPartIsUnavailable(*status));
+          // An earlier run may have been interrupted before its verification.
+          if (GetEpoch(log.head().index()) > 1 && HasMissingParts(*status)) {
+            const Status verification = co_await VerifyParts();
+            if (absl::IsDataLoss(verification)) co_return verification;
+          }
           co_return MakeError(StatusCode::kAlreadyExists,
                               "no node contradicts the log of cluster {:016x}, so there is nothing "
                               "to recover; see `waybill status`",
