@@ -33,6 +33,15 @@ StatusOr<std::shared_ptr<Replica>> EntryAttacher::FindReplica() const {
   return context_.replicas.FindReplica(state->GetShardId());
 }
 
+StatusOr<RestoreRules> EntryAttacher::MakeCurrentRules() const {
+  const HashRange hash_range = FromProto(request_.range().hash_range());
+  ASSIGN_OR_RETURN(const ShardState* const state, context_.FindState(hash_range, 0));
+  ASSIGN_OR_RETURN(const auto erasures, state->GetErasures(hash_range));
+  if (erasures == nullptr) return rules_;
+  if (rules_.erasures == nullptr) return RestoreRules{rules_.origin, erasures};
+  return RestoreRules{rules_.origin, std::make_shared<ErasureSet>(*rules_.erasures, *erasures)};
+}
+
 EntryPredicate EntryAttacher::MakePredicate() {
   const auto replica = FindReplica();
   if (!replica.ok() || !context_.node.topology->HasFeature(kAttachFeature)) return nullptr;
@@ -74,8 +83,9 @@ Task<> EntryAttacher::RunWorker(std::deque<BackupEntry>& queue,
 
 Task<Status> EntryAttacher::AttachEntry(BackupEntry entry) {
   if (request_.should_stop()) co_return absl::CancelledError("the task was stopped");
+  CO_ASSIGN_OR_RETURN(const RestoreRules rules, MakeCurrentRules());
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<DownloadedParts> download,
-                      co_await DownloadEntry(context_, entry, rules_));
+                      co_await DownloadEntry(context_, entry, rules));
   if (request_.should_stop()) co_return absl::CancelledError("the task was stopped");
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica());
   StagedParts staged = download->TakeParts();

@@ -28,6 +28,8 @@ class EntryAttacher {
 
  private:
   StatusOr<std::shared_ptr<Replica>> FindReplica() const;
+  // Adds the shard's own erasures to rules_, as its writer would apply them.
+  StatusOr<RestoreRules> MakeCurrentRules() const;
   Task<> RunWorker(std::deque<BackupEntry>& queue, std::vector<BackupEntry>& failed_entries);
   Task<Status> AttachEntry(BackupEntry entry);
 

@@ -40,6 +40,13 @@ std::shared_ptr<const ErasureRun> ErasureRun::Builder::FinishRun() {
   return std::move(run_);
 }
 
+ErasureSet::ErasureSet(const ErasureSet& left, const ErasureSet& right)
+    : runs_(left.runs_),
+      version_(std::max(left.version_, right.version_)),
+      min_last_time_us_(std::min(left.min_last_time_us_, right.min_last_time_us_)) {
+  runs_.insert(runs_.end(), right.runs_.begin(), right.runs_.end());
+}
+
 ErasureSet::ErasureSet(std::vector<std::shared_ptr<const ErasureRun>> runs) {
   for (std::shared_ptr<const ErasureRun>& run : runs) {
     min_last_time_us_ = std::min(min_last_time_us_, run->min_last_time_us_);

@@ -54,6 +54,8 @@ class ErasureRun {
 class ErasureSet {
  public:
   explicit ErasureSet(std::vector<std::shared_ptr<const ErasureRun>> runs = {});
+  // Their union.
+  ErasureSet(const ErasureSet& left, const ErasureSet& right);
 
   // The highest commit version, or 0.
   uint64_t GetVersion() const { return version_; }

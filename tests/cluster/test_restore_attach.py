@@ -55,6 +55,16 @@ def test_restore_into_an_empty_cluster_inserts_no_row(new_cluster, backup, shard
     assert run_operation(cluster, "restore", directory)["restore"]["duplicates"] == event_count
 
 
+def test_attached_parts_lack_the_events_that_the_cluster_has_erased(new_cluster, backup):
+    cluster, (directory, event_count) = new_cluster, backup
+    cluster.bring_up("--shards", 1)
+    cluster.run_command("erase", "ties", "--wait")
+    counts = run_operation(cluster, "restore", directory)["restore"]
+    assert (counts["inserted"], counts["duplicates"]) == (event_count - len(TIES), len(TIES))
+    attached_parts = [part for part in cluster.list_parts(0) if part["level"] >= 2]
+    assert sum(part["rows"] for part in attached_parts) == counts["inserted"]
+
+
 def test_cancelled_attach_has_exact_counts_and_leaves_no_file(new_cluster, backup):
     cluster, (directory, event_count) = new_cluster, backup
     cluster.bring_up("--shards", 1)
