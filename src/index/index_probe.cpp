@@ -9,7 +9,7 @@ StatusOr<KeyMatch> ProbeKey(const IndexRuns& runs, uint64_t key, ReadMode mode) 
   std::vector<IndexValue> values;
   for (const auto& run : *runs) {
     if (run->IsDamaged()) return KeyMatch();
-    const Status status = run->FindValues(key, mode, values);
+    Status status = run->FindValues(key, mode, values);
     if (IsWouldBlock(status)) return status;
     if (status.ok()) continue;
     LogWarning("reading without an index", {{"error", status}});

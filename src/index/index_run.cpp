@@ -51,7 +51,7 @@ class IndexRun::Source final : public PostingSource {
 
 StatusOr<std::shared_ptr<const IndexRun>> IndexRun::Open(FileSystem& file_system, std::string path,
                                                          size_t value_size, IndexRunInfo info) {
-  const auto run = std::make_shared<IndexRun>();
+  auto run = std::make_shared<IndexRun>();
   run->file_system_ = &file_system;
   run->path_ = std::move(path);
   run->value_size_ = value_size;

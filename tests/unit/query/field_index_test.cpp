@@ -110,7 +110,8 @@ TEST(FieldIndexTest, HasEveryRowThatAConditionAcceptsOrFailsOn) {
       {"a", ""},  {"a.b", ""},  {"A.b", ""},  {"a[0].b", ""}, {"b[].a", ""},
       {"a", "b"}, {"a.b", "a"}, {"a", "b.a"}, {"status", ""}};
   for (const auto& [field, element_field] : names) {
-    IndexModel index(element_field.empty() ? field : field + "." + element_field, rows);
+    IndexModel index(element_field.empty() ? field : fmt::format("{}.{}", field, element_field),
+                     rows);
     size_t match_count = 0;
     for (const std::string_view cell : kScalars) {
       const proto::Filter message = MakeFilter(field, element_field, cell);
