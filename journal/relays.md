@@ -87,3 +87,8 @@ with a relay, so they would refuse bounded reads after losing it and the coordin
 - **The outcome rides on the next tick**, which saves two messages more. It needs that acknowledgement, and more lookups with a token would call a coordinator.
 - **Votes go straight to the relay**, which saves one hop, but moves the rules for holders and racks there.
 - **The relay builds the parts**, and any two replicas suffice. Only runs on separate machines can show whether single writers set the p99.
+
+## Separate machines
+
+One machine and the simulator leave three questions. Which default tick suits separate machines, where a message costs more than a
+hop? Do the relays halve release 3's latency at 48 x 3? And do single writers set the p99? The appender's load shows only at that size.
