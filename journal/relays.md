@@ -25,7 +25,7 @@ relay is a lost message.
 | Who leaves a failed relay | Each gateway for itself; or all | All. A gateway reports its failure, and the relay yields for a minute. Two relays would double the group's parts. |
 | A slow relay refuses or serves | | It serves, and says that it yields. If all candidates yield, the cause is shared, and direct writes would multiply the load. |
 | The resend after a relay's failure | To the next relay; or directly | Directly, and to a replica in another rack first. The next relay would need a second detection if the rack has failed. |
-| When to bypass | By the gateway's rate; by the relay's; by the writer's | The writer's, below 1.5 writes in a tick. A gateway sees too few batches, and a bypassed relay would stay idle for good. |
+| When to bypass | By the gateway's rate; by the relay's; by the writer's | The writer's, with a threshold from [separate machines](#separate-machines). A gateway sees too few batches, and a bypassed relay would stay idle for good. |
 
 ## What failed
 
@@ -63,6 +63,28 @@ If 2% of the messages take up to 10 ms, the defaults at 48 shards give 29.1 dire
 A commit costs the nodes about 1 ms of CPU time, in eleven wake-ups. Its profile is flat: the kernel has 46%, mostly for
 switches and `send`, allocation 5%, and encoding 3%. So the tick is the only large lever.
 
+The relayed rows with the default tick at 48 shards preceded the present bypass.
+
+### One machine
+
+48 x 3 on a quiet 32-core machine under the standard load, three alternating runs of 30 s with a tick of 20 ms. The new build also has the
+changes to lookups and idle work, so its gain is not the relays' alone. Release 3's first two runs had a busy host.
+
+| build | ack p50, ms | ack p99 | cores |
+|---|---|---|---|
+| release 3 | 35.1, 43.5, 31.7 | 74, 153, 50 | 18.2, 18.5, 17.5 |
+| new | 28.4, 28.0, 27.5 | 49, 53, 44 | 15.6, 14.9, 14.7 |
+| new, with routed lookups | 27.5, 27.6, 28.9 | 45, 47, 301 | 11.2, 11.0, 11.4 |
+
+| tick, ms; parts and appends in flight | ack p50, ms | ack p99 | cores |
+|---|---|---|---|
+| **20; 1, 1** | 28.3, 26.9, 27.4 | 48, 50, 60 | 15.0, 14.4, 15.0 |
+| 12; 2, 2 | 27.0, 24.7, 27.0 | 55, 53, 58 | 17.6, 16.4, 17.0 |
+| 8; 3, 2 | 45.1, 33.8, 35.6 | 148, 81, 76 | 19.3, 19.0, 18.9 |
+
+**A p99 of 35 ms is missed.** The syncs of a tick take 6 ms on the one disk, and the coordinator another 6. A shorter tick
+lengthens the latter by what it saves, so `local up` keeps 20 ms.
+
 ## Cohorts
 
 At 4 x 3, a batch's first commit started an append, and the other three waited 4 ms for the next. A commit now names its batch, or
@@ -86,9 +108,36 @@ with a relay, so they would refuse bounded reads after losing it and the coordin
 
 - **The outcome rides on the next tick**, which saves two messages more. It needs that acknowledgement, and more lookups with a token would call a coordinator.
 - **Votes go straight to the relay**, which saves one hop, but moves the rules for holders and racks there.
-- **The relay builds the parts**, and any two replicas suffice. Only runs on separate machines can show whether single writers set the p99.
+- **The relay builds the parts**, and any two replicas suffice. See [separate machines](#separate-machines).
 
 ## Separate machines
 
 One machine and the simulator leave three questions. Which default tick suits separate machines, where a message costs more than a
 hop? Do the relays halve release 3's latency at 48 x 3? And do single writers set the p99? The appender's load shows only at that size.
+
+48 x 3 ran on 144 virtual machines with 2 shared vCPUs, with three control hosts and eight drivers, on a tunnelled network with a round trip
+of at least 2 ms. **The machines were very noisy**: in the last series the hosts withheld 42 to 52 cores in all, and over half a core from 30 to 41 machines.
+Each run is a new cluster and 15 s of the standard load. The figures are the medians over the drivers, in ms, in the order of the runs.
+
+| build | ack p50 | ack p99 | cores |
+|---|---|---|---|
+| release 3 | 60, 86, 78, 91 | 157, 281, 251, 488 | 20.0 to 20.7 |
+| new, direct | 76, 91, 65, 86 | 288, 362, 406, 240 | 20.4 to 21.4 |
+| new, relayed | 94, 103, 89 | 290, 313, 428 | 22.3 to 23.7 |
+| relayed, without cohorts, and commits wait 1 ms | 91 | 364 | 22.8 |
+| that, with direct commits | 91 | 294 | 22.4 |
+| that, with a tick of 10 ms | 100 | 563 | 19.8 |
+
+An earlier series of 25 s, before the 16 worst machines were exchanged, gave a p50 of 73 for release 3, 112 relayed, 105 with a tick of 10 ms,
+and 99 with the relay's own acknowledgement. That prototype answered two batches with wrong counts; it matches a commit to a request only by its tick. No
+other run had a failed request or a wrong answer.
+
+- **The goal of half the latency is missed, and relays made it worse**, by about a fifth of the median. A batch waits for the slowest of 48
+  shards, so each further pass through a machine that may be stalled counts: a relay has four, and a writer one more.
+- **A wrong guess: the appender is the limit at 48 shards.** Direct commits took 9 to 15 ms there, and relayed ones 15 to 27.
+- **No tick helps.** At 5 ms a relay saves no messages at this load, and at 10 ms it waits as long as a direct write. So the tick stays, and
+  the bypass now covers this case: without a configured tick, 48 shards use relays from 625 batches a second, and 160 from 190. Those thresholds
+  follow from the simulator's message counts, and were not run on separate machines.
+- **Single machines do seem to set the tail.** The median writer's syncs took 4 ms, and the worst writer's 8 to 37 on average; the mean commit
+  took about 22 ms, and the median batch about 80. The design in which any two replicas suffice is therefore the next to build. It
+  must not put a single relay in the writer's place.

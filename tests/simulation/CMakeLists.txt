@@ -115,7 +115,7 @@ foreach(mutation first_segment_counts last_segment_wins no_further_receipts no_u
   target_link_libraries(relay_test_${mutation} PRIVATE mutation_${mutation} relay_test_objects)
   add_test(NAME simulator_detects_${mutation}
     COMMAND relay_test_${mutation} --gtest_fail_fast --gtest_filter=RelayTest.*:*FailedRelayTest.*)
-  set_tests_properties(simulator_detects_${mutation} PROPERTIES PASS_REGULAR_EXPRESSION "wrong count")
+  set_tests_properties(simulator_detects_${mutation} PROPERTIES PASS_REGULAR_EXPRESSION "wrong (count|order)")
 endforeach()
 
 add_library(attach_test_objects OBJECT recovery_tests/attach_test.cpp

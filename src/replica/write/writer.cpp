@@ -218,9 +218,14 @@ bool Writer::RecordWrites(size_t write_count) {
     rate_interval_end_ = now + kRateInterval;
   }
   write_count_ += write_count;
-  const Duration tick = std::max(kMinRelayTick, committer_.GetGroupInterval());
+  // Without a configured tick, a relay's hops add latency. They pay only at a high rate, or where
+  // the shard count has stretched the group interval (journal/relays.md).
+  const WriteOptions& options = context_.options.write;
+  const Duration tick = options.commit_tick > Duration()
+                            ? options.commit_tick
+                            : std::max(options.group_interval, committer_.GetGroupInterval() / 4);
   return double(std::max(write_count_, previous_write_count_)) * tick <
-         context_.options.write.min_relayed_writes_per_tick * kRateInterval;
+         options.min_relayed_writes_per_tick * kRateInterval;
 }
 
 void Writer::FillCounts(const RowBatch::Segment& segment, uint64_t inserted_count,

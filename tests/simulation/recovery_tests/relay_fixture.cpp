@@ -18,7 +18,7 @@ Scenario MakeScenario(size_t shard_count, RelayOptions relay_options) {
   Scenario scenario = MakeRealisticScenario(shard_count);
   scenario.spare_node_count = kGatewayCount;
   scenario.node.relay = relay_options;
-  scenario.node.replica.write.min_relayed_writes_per_tick = 0.25;
+  scenario.node.replica.write.min_relayed_writes_per_tick = 0.1;  // 50 a second.
   return scenario;
 }
 

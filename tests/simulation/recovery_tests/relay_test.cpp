@@ -80,7 +80,7 @@ TEST_F(RelayTest, BatchesOfOneRequestKeepTheirCountsAndTheOrderOfTheirTies) {
   request.mutable_options()->set_consistency(proto::CONSISTENCY_STRONG);
   const auto page = world_.RunTask(SimulatedCluster::CallNode<StatusOr<proto::TimelineResponse>>(
       GetGateway(0), [request](NodeProgram& program) { return program.ReadTimeline(request); }));
-  EXPECT_EQ(page.value().value().rows(), make_ties({"z", "a", "m", "b"}));
+  EXPECT_EQ(page.value().value().rows(), make_ties({"z", "a", "m", "b"})) << "wrong order";
 }
 
 TEST_F(RelayTest, IdempotencyKeyFindsItsReceiptsAfterTheWritersHaveRestarted) {
