@@ -69,6 +69,7 @@ TEST(ColumnScannerTest, ColumnsEqualTheSelectedRows) {
       if (seed % 5 == 0 && random.DrawBool(0.05)) hashes.push_back(GetView(row).GetHash());
     }
     ranges.hashes = hashes;
+    ranges.should_bypass_page_cache = seed % 4 == 1;
     RowList expected = SelectRows(rows, ranges.hash_range, ranges.time_range);
     std::erase_if(expected, [&](const std::string& row) {
       return !hashes.empty() && !std::ranges::binary_search(hashes, GetView(row).GetHash());
