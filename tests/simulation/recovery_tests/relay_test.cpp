@@ -45,11 +45,11 @@ TEST_F(RelayTest, IdleClusterBypassesTheRelayUntilItsLoadRises) {
 
 TEST_F(RelayTest, BatchesOfOneRequestKeepTheirCountsAndTheOrderOfTheirTies) {
   const std::string shipment_id(SplitRows(MakeRows(1)).front().GetShipmentId());
-  const auto make_ties = [&](std::initializer_list<std::string_view> statuses) {
+  const auto make_ties = [&](int round, std::initializer_list<std::string_view> statuses) {
     std::string rows;
     for (const std::string_view status : statuses) {
       AppendRow({.shipment_id = shipment_id,
-                 .time_us = kSimulatedEpochUs + 1h / 1us,
+                 .time_us = kSimulatedEpochUs + 1h / 1us + round,
                  .presence_mask = GetStringFieldBit(0),
                  .strings = {status}},
                 rows);
@@ -57,30 +57,37 @@ TEST_F(RelayTest, BatchesOfOneRequestKeepTheirCountsAndTheOrderOfTheirTies) {
     return rows;
   };
   StartLoad();
-  const std::array ties = {make_ties({"z", "a", "z"}), make_ties({"m", "a"}), make_ties({"b"})};
-  std::array<std::optional<WriteResult>, ties.size()> results;
-  TaskScope writes;
-  for (size_t index = 0; index < ties.size(); ++index) {
-    writes.Spawn(
-        World::StoreResult(WriteRows(GetGateway(0), ties[index] + MakeRows(4)), results[index]));
-    world_.RunFor(200us);
+  std::string expected_rows;
+  // A tick can separate the batches of a round, so each starts at another phase.
+  for (int round = 0; round < 3; ++round) {
+    world_.RunFor(round * 1700us);
+    expected_rows += make_ties(round, {"z", "a", "m", "b"});
+    const std::array ties = {make_ties(round, {"z", "a", "z"}), make_ties(round, {"m", "a"}),
+                             make_ties(round, {"b"})};
+    std::array<std::optional<WriteResult>, ties.size()> results;
+    TaskScope writes;
+    for (size_t index = 0; index < ties.size(); ++index) {
+      writes.Spawn(
+          World::StoreResult(WriteRows(GetGateway(0), ties[index] + MakeRows(4)), results[index]));
+      world_.RunFor(200us);
+    }
+    ASSERT_TRUE(world_.RunUntil([&] { return writes.IsEmpty(); }));
+    std::vector<std::pair<uint64_t, uint64_t>> counts;
+    counts.reserve(results.size());
+    for (const auto& result : results) {
+      counts.emplace_back(result->inserted_count, result->duplicate_count);
+    }
+    EXPECT_EQ(counts, (decltype(counts){{6, 1}, {5, 1}, {5, 0}})) << "wrong count";
   }
-  ASSERT_TRUE(world_.RunUntil([&] { return writes.IsEmpty(); }));
-  std::vector<std::pair<uint64_t, uint64_t>> counts;
-  counts.reserve(results.size());
-  for (const auto& result : results) {
-    counts.emplace_back(result->inserted_count, result->duplicate_count);
-  }
-  EXPECT_EQ(counts, (decltype(counts){{6, 1}, {5, 1}, {5, 0}})) << "wrong count";
   FinishLoad();
 
   proto::TimelineRequest request;
   request.set_shipment_id(shipment_id);
-  request.set_limit(10);
+  request.set_limit(20);
   request.mutable_options()->set_consistency(proto::CONSISTENCY_STRONG);
   const auto page = world_.RunTask(SimulatedCluster::CallNode<StatusOr<proto::TimelineResponse>>(
       GetGateway(0), [request](NodeProgram& program) { return program.ReadTimeline(request); }));
-  EXPECT_EQ(page.value().value().rows(), make_ties({"z", "a", "m", "b"})) << "wrong order";
+  EXPECT_EQ(page.value().value().rows(), expected_rows) << "wrong order";
 }
 
 TEST_F(RelayTest, IdempotencyKeyFindsItsReceiptsAfterTheWritersHaveRestarted) {

@@ -7,6 +7,8 @@ namespace {
 using TestMethod = Method<proto::WriteRequest, proto::WriteResponse>;
 using TestReply = StatusOr<proto::WriteResponse>;
 
+Task<TestReply> MakeReplyTask(TestReply reply) { co_return reply; }
+
 class ErrorDetailsTest : public RpcTest {
  protected:
   Status CallMethod(TestMethod method, Duration timeout = 1s,
@@ -15,8 +17,7 @@ class ErrorDetailsTest : public RpcTest {
   }
 
   void AddFailingMethod(TestMethod method, const Status& error) {
-    server_->AddMethod(method,
-                       [error](proto::WriteRequest) -> Task<TestReply> { co_return error; });
+    server_->AddMethod(method, [error](proto::WriteRequest) { return MakeReplyTask(error); });
   }
 };
 
@@ -56,10 +57,10 @@ TEST_F(ErrorDetailsTest, HandlerLearnsTheClassAndTheDeadline) {
   const Clock& clock = server_process_.GetRuntime().clock;
   RpcServer::Caller caller;
   TimePoint arrival_time;
-  server_->AddMethod(kMethod, [&](proto::WriteRequest, RpcServer::Caller from) -> Task<TestReply> {
+  server_->AddMethod(kMethod, [&](proto::WriteRequest, RpcServer::Caller from) {
     caller = std::move(from);
     arrival_time = clock.GetTime();
-    co_return proto::WriteResponse();
+    return MakeReplyTask(proto::WriteResponse());
   });
   ASSERT_EQ(CallMethod(kMethod, 249'001us), OkStatus());
   EXPECT_EQ(caller.GetClass(), RequestClass::kInteractive);

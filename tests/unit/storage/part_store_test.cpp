@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "storage/segment_format.h"
 #include "unit/storage/store_fixture.h"
 
 namespace waybill {
