@@ -1,6 +1,6 @@
 # Admission: one queue for each resource
 
-Unless a figure says "simulated", it is one run on a machine with a load average of 20 to 160 from builds, with the
+Unless a figure says "simulated" or "idle machine", it is one run on a machine with a load average of 20 to 160 from builds, with the
 cluster pinned to two or three CPUs. Such figures show failure modes, not rates.
 
 ## Problem
@@ -43,6 +43,23 @@ tolerable, so they queue for up to 0.5 s instead.
 | Other lanes wait up to 100 ms for each read while a duplicate check runs | By reasoning, with one lane for merges and lookups a backfill would starve both. | Each lane keeps one read in flight. |
 
 ## Figures
+
+On an idle machine, commit 7860c38b against release 3, three alternating runs of 20 s. They include all other changes of
+that commit. Six pinned clusters shared the disk. The driver has 512 batches in flight and ignores `Retry-After`; the control has 16.
+
+| case | release 3 | now |
+|---|---|---|
+| 2 x 3 on two CPUs, three times the peak: thousand events/s, of the control's | 92 of 157; 84 of 141; 78 of 156 | 250 of 281; 250 of 259; 197 of 188 |
+| a light producer's ack p50, and its longest, ms | 1,618 to 2,246; 15,626 to 19,363 | 97 to 105; 207 to 305 |
+| a refusal's p50, and its longest, ms | 11 to 20; 657 to 890 | **103 to 190; 1,726 to 1,914** |
+| three times the peak in lookups: share of the peak | 1.04 to 1.12 | 0.88 to 0.92 |
+| the ack p50 meanwhile, and before, ms | 370 to 417; 10 | **33 to 37; 6** |
+| 4 x 3 with a quarter of three CPUs: thousand events/s, of the control's | 1.3 of 16; 2.1 of 19; 5.5 of 14 | 36 of 26; 32 of 26; 31 of 21 |
+| seconds until normal | 4 to 5 | 1 to 2 |
+| an hour-old backlog, as a share of the peak: new; half stored | 0.42 to 0.56; 0.23 to 0.27 | 0.70 to 0.80; **0.36 to 0.41** |
+| the live ack p50 beside a stored backlog, ms | 17 to 18 | **109 to 125** |
+
+Bold figures miss their targets or are worse. While starved, some lookups are refused so that writes continue.
 
 Simulated (`OverloadTest`, `previous_release_overload_test`): 500 clients against 16, one shard, a fifth of the CPU speed.
 
