@@ -19,6 +19,7 @@ from harness.events import (
     make_event,
     make_shipment_id,
     make_timeline,
+    sort_events,
 )
 from harness.mock_server import format_response, serve_responses
 from harness.python_client import install_client, needs_data_python, waybill
@@ -179,6 +180,38 @@ def test_broken_export_resumes_within_equal_times(api, client):
         request = waybill.connections.Request("GET", "/v1/export", parameters)
         assert list(waybill.export.stream_events(session, request)) == events
     assert len(cursors) == 2
+
+
+def test_feed_continues_from_its_cursor_file(client, tmp_path):
+    events, options = make_timeline(1500), {"cursor_file": tmp_path / "cursor"}
+    changes = client.follow_changes(start="now", **options)
+    client.write_events(events[:-1])
+    assert [next(changes)["event"] for _ in events[:-1]] == events[:-1]
+    client.write_events(events[-1:])
+    assert next(changes)["event"] == events[-1]
+    changes.close()  # Before the last change is processed.
+    for expected_events in events[-1:], []:
+        changes = client.follow_changes(follow=False, **options)
+        assert [change["event"] for change in changes] == expected_events
+
+
+def test_partitions_of_the_feed_have_each_event_once(client):
+    feeds = [client.follow_changes(start="now", partition=(n, 2), follow=False) for n in (0, 1)]
+    events = make_batch(40)
+    client.write_events(events)
+    parts = [[change["event"] for change in feed] for feed in feeds]
+    assert all(parts) and sort_events(parts[0] + parts[1]) == sort_events(events)
+
+
+def test_erasure_covers_later_events_and_spares_an_earlier_use(client):
+    events = make_timeline(2)
+    shipment_id = events[0]["shipment_id"]
+    planned_event = events[1] | {"event_time": "2199-01-01T00:00:00Z", "latitude": -0.0}
+    client.write_events([*events, planned_event | {"size": decimal.Decimal("0.10000000000000001")}])
+    end_times = client.erase_shipments([shipment_id], from_=events[1]["event_time"], wait=True)
+    assert list(end_times) == [shipment_id]
+    assert client.get_timeline(shipment_id) == events[:1]
+    assert client.write_events(events).erased == 1
 
 
 @needs_data_python

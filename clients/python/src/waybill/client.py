@@ -4,20 +4,21 @@ import dataclasses
 import os
 import urllib.parse
 import warnings
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, Self
 
-from waybill.connections import Request
+from waybill.changes import ChangeReader, read_cursor_file, write_cursor_file
+from waybill.connections import Request, build_json_request
+from waybill.erasure import erase_batch, wait_for_purge
 from waybill.export import stream_events, write_parquet
 from waybill.session import Session
-from waybill.values import Consistency, Event, Time, WriteResult, encode_json, format_time
+from waybill.values import Consistency, Event, Time, WriteResult, format_time
 from waybill.writer import Writer
 
 LOOKUP_TIMEOUT_SECONDS = 2.0
 MAX_PAGE_SIZE = 10_000
 MAX_ID_COUNT = 1000  # In one request.
-JSON_HEADERS = {"Content-Type": "application/json"}
 
 
 def _split_ids(shipment_ids: Iterable[str]) -> list[list[str]]:
@@ -27,9 +28,8 @@ def _split_ids(shipment_ids: Iterable[str]) -> list[list[str]]:
     return [ids[index : index + MAX_ID_COUNT] for index in range(0, len(ids), MAX_ID_COUNT)]
 
 
-def _build_post(path: str, parameters: Mapping[str, object], **members: object) -> Request:
-    body = encode_json({name: value for name, value in members.items() if value is not None})
-    return Request("POST", path, parameters, body.encode(), JSON_HEADERS)
+def _format_partition(partition: tuple[int, int] | None) -> str | None:
+    return None if partition is None else "{}/{}".format(*partition)
 
 
 class Client:
@@ -114,7 +114,7 @@ class Client:
         latest: dict[str, Event | None] = {}
         parameters = self._build_parameters(None, to, timezone, consistency)
         for ids in _split_ids(shipment_ids):
-            request = _build_post("/v1/shipments/latest", parameters, shipment_ids=ids)
+            request = build_json_request("/v1/shipments/latest", parameters, shipment_ids=ids)
             reply = self._session.fetch_json(request, LOOKUP_TIMEOUT_SECONDS, ids[0])
             latest |= {shipment_id: reply["latest"][shipment_id] for shipment_id in ids}
         return latest
@@ -137,7 +137,7 @@ class Client:
     ) -> Iterator[dict[str, Any]]:
         """Yield the matching events, page by page, or with group_by or aggregates the groups."""
         parameters = self._build_parameters(from_, to, timezone, consistency)
-        request = _build_post(
+        request = build_json_request(
             "/v1/query",
             parameters | {"order": order, "timeout_ms": timeout_ms},
             where=where,
@@ -151,6 +151,57 @@ class Client:
             return self._read_pages(request, limit, timeout)
         return iter(self._fetch_page(request, timeout)["rows"][:limit])
 
+    def follow_changes(
+        self,
+        cursor: str | None = None,
+        *,
+        start: Literal["oldest", "now"] = "oldest",
+        partition: tuple[int, int] | None = None,
+        cursor_file: str | os.PathLike[str] | None = None,
+        on_cursor: Callable[[str], None] | None = None,
+        follow: bool = True,
+    ) -> Iterator[dict[str, Any]]:
+        """Yield the changes after cursor, or else that of cursor_file, or else start.
+
+        Once the caller has processed a page, its cursor goes to cursor_file and on_cursor. Without
+        follow, it ends once it has the changes that were acknowledged before the call.
+        """
+
+        def save_cursor(next_cursor: str) -> None:
+            if cursor_file is not None:
+                write_cursor_file(Path(cursor_file), next_cursor)
+            if on_cursor is not None:
+                on_cursor(next_cursor)
+
+        if cursor is None and cursor_file is not None:
+            cursor = read_cursor_file(Path(cursor_file))
+        reader = ChangeReader(self._session, _format_partition(partition), save_cursor)
+        # This call, not the first iteration, fixes "now".
+        page = reader.fetch_page(0, cursor=cursor, start=start if cursor is None else None)
+        return reader.stream_changes(page, follow)
+
+    def erase_shipments(
+        self,
+        shipment_ids: Iterable[str],
+        *,
+        from_: Time | None = None,
+        to: Time | None = None,
+        timezone: str | None = None,
+        wait: bool = False,
+    ) -> dict[str, str]:
+        """Erase the events with from_ <= event_time < to for good, and return each shipment's to.
+
+        Without to, it is the cluster's time, and the stored events with later times are retracted.
+        With wait, return only once no node has their bytes.
+        """
+        parameters = {"from": format_time(from_), "to": format_time(to), "timezone": timezone}
+        end_times: dict[str, str] = {}
+        for ids in _split_ids(shipment_ids):
+            end_times |= dict.fromkeys(ids, erase_batch(self._session, ids, parameters))
+        if wait:
+            wait_for_purge(self._session)
+        return end_times
+
     def export_parquet(
         self,
         path: str | os.PathLike[str],
@@ -163,7 +214,7 @@ class Client:
     ) -> int:
         """Write the events to a file, and return their number. partition is (index, count)."""
         parameters = self._build_parameters(from_, to, timezone, consistency)
-        parameters["partition"] = partition and "{}/{}".format(*partition)
+        parameters["partition"] = _format_partition(partition)
         events = stream_events(self._session, Request("GET", "/v1/export", parameters))
         return write_parquet(events, Path(path))
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import decimal
 import http.client
 import ipaddress
 import json
@@ -13,7 +14,7 @@ import urllib.parse
 from collections.abc import Iterator, Mapping
 from typing import Any
 
-from waybill.values import WaybillError
+from waybill.values import WaybillError, encode_json
 
 CONNECT_TIMEOUT_SECONDS = 2.0
 RETRYABLE_STATUSES = (408, 429, 502, 503, 504)
@@ -26,11 +27,17 @@ class Request:
     parameters: Mapping[str, object] = dataclasses.field(default_factory=dict)  # None is omitted.
     body: bytes | None = None
     headers: Mapping[str, str] = dataclasses.field(default_factory=dict)
+    has_exact_numbers: bool = False  # The response's numbers become Decimals.
 
     def format_target(self) -> str:
         present = {name: value for name, value in self.parameters.items() if value is not None}
         query = urllib.parse.urlencode(present, quote_via=urllib.parse.quote)
         return f"{self.path}?{query}" if query else self.path
+
+
+def build_json_request(path: str, parameters: Mapping[str, object], **members: object) -> Request:
+    body = encode_json({name: value for name, value in members.items() if value is not None})
+    return Request("POST", path, parameters, body.encode(), {"Content-Type": "application/json"})
 
 
 def is_confidential(url: str) -> bool:
@@ -77,8 +84,9 @@ class ConnectionPool:
 
     def fetch_json(self, url: str, request: Request, timeout: float) -> Any:
         with self.open_response(url, request, timeout) as response:
+            parse_number = decimal.Decimal if request.has_exact_numbers else None
             try:
-                return json.loads(response.read())
+                return json.loads(response.read(), parse_float=parse_number, parse_int=parse_number)
             except ValueError as error:
                 raise WaybillError(f"the response of {url} is not JSON: {error}") from error
 

@@ -27,6 +27,7 @@ class WriteResult:
     uncertain_duplicates: int = 0
     rejected: list[Rejection] = dataclasses.field(default_factory=list)
     token: str | None = None
+    erased: int = 0  # How many of duplicates an erasure covers.
 
 
 class WaybillError(Exception):

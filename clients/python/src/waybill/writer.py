@@ -29,6 +29,7 @@ class Writer:
 
     session: Session
     parameters: Mapping[str, object]
+    path: str = "/v1/events"
     result: WriteResult = dataclasses.field(default_factory=WriteResult)
 
     def write_events(self, events: Iterable[Mapping[str, Any]], batch_size: int) -> WriteResult:
@@ -74,12 +75,13 @@ class Writer:
     def _build_request(self, batch: Batch) -> Request:
         headers = {"Content-Type": "application/x-ndjson", "Idempotency-Key": uuid.uuid4().hex}
         body = b"\n".join(batch.values()) + b"\n"
-        return Request("POST", "/v1/events", self.parameters, body, headers)
+        return Request("POST", self.path, self.parameters, body, headers)
 
     def _add_counts(self, reply: Mapping[str, Any], batch: Batch, is_resend: bool) -> None:
         self.session.add_token(reply["token"])
         self.result.inserted += reply["inserted"]
         self.result.duplicates += reply["duplicates"]
+        self.result.erased += reply.get("erased", 0)
         # A node cannot relate the unsaved part of a batch to the attempt that sent all of it.
         self.result.uncertain_duplicates += (
             reply["duplicates"] if is_resend else reply.get("uncertain_duplicates", 0)
