@@ -32,3 +32,14 @@ survive splits and shard merges, so cursors do too.
 - **A waiting request polls.** Replicas keep no state for a consumer. With many idle shards, a notification
   would be cheaper.
 
+## Figures
+
+Four shards took the standard load, 41,700 events a second, for 15 s, on a busy machine (load 90 to 100 on
+32 cores). The lag is from the acknowledgement of a probe event to its line from `waybill changes --follow`.
+
+| run | lag p50 | lag p99 | ack p99 | one consumer from `oldest`, 626,000 changes |
+|---|---|---|---|---|
+| 1 | 33 ms | 332 ms | 217 ms | 1.9 s, and 1.0 CPU seconds of the nodes |
+| 2, with retractions | 16 ms | 81 ms | 82 ms | 1.7 s, and 1.1 CPU seconds |
+
+So one consumer caught up at 8 to 9 times the live rate.

@@ -42,3 +42,13 @@ merger rewrites parts. Under a stream of erasures, a peer that started later wai
 whose job had finished. The recorded load with crashes found it. A finished job now continues its passes
 until the second stage starts.
 
+## Figures
+
+Four shards took the standard load for 15 s, beside 40 retractions a second, about one for each 1,000
+events. The machine was busy (load 90 on 32 cores), so only large differences would show.
+
+| run | CPU seconds of the nodes | ack p99 | lookup p99 | `erase --wait` afterwards |
+|---|---|---|---|---|
+| no retractions, twice | 12.3, 13.7 | 145, 143 ms | 43, 47 ms | |
+| retractions | 13.2 | 118 ms | 37 ms | 2.1 s |
+| retractions and a feed consumer | 16.6 | 82 ms | 22 ms | 0.7 s |
