@@ -35,6 +35,12 @@ void LinkErasure(const ModelEvent& candidate, ModelEvent& event) {
 
 }  // namespace
 
+bool ModelEvent::IsErasedAt(LogIndex version) const {
+  return std::ranges::any_of(erasures, [version](const ModelEvent* erasure) {
+    return erasure->IsCommitted() && erasure->commit_version <= version;
+  });
+}
+
 bool ModelEvent::IsExpiredErasure(int64_t cutoff_us) const {
   const std::optional<Erasure> erasure = ParseErasureRow(GetRow());
   return erasure && IsErasureExpired(erasure->time_range.last, cutoff_us);

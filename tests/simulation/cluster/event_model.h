@@ -29,6 +29,8 @@ struct ModelEvent {
   bool IsErased() const { return std::ranges::any_of(erasures, &ModelEvent::IsCommitted); }
   // Whether it is an erasure that a merge under cutoff_us may drop.
   bool IsExpiredErasure(int64_t cutoff_us) const;
+  // Whether an erasure that covers it has committed by version. A write then stores nothing.
+  bool IsErasedAt(LogIndex version) const;
   std::string Describe() const;
 
   size_t index = 0;  // In EventModel::GetEvents.
@@ -38,7 +40,8 @@ struct ModelEvent {
   RowStamp stamp;  // In its last committed part. See SetStamp.
   // Every order version with which it has committed. A merge may lower it to one of them.
   std::set<uint64_t> order_versions;
-  std::set<uint64_t> earlier_epoch_versions;  // Those from before the last recovery.
+  std::set<uint64_t> attempted_order_versions;  // ManifestChecker::HasAttempt fills it.
+  std::set<uint64_t> earlier_epoch_versions;    // Those from before the last recovery.
   // Above those of the shipment's events that were acknowledged before it was created.
   int64_t min_order_version = 0;
   int visible_entry_count = 0;  // Meaningless once EventModel::MayBeRemoved.

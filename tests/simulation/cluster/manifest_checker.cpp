@@ -265,6 +265,31 @@ void ManifestChecker::ApplyAcceptedLoss(ShardModel& shard, const proto::ShardEdi
   }
 }
 
+bool ManifestChecker::HasAttempt(const ModelEvent& event, uint64_t order_version) {
+  if (event.attempted_order_versions.contains(order_version)) return true;
+  for (const Server* node : cluster_.GetNodes()) {
+    const SimulatedDisk& disk = node->process.GetDisk();
+    for (const DurableParts& parts : {FindDurableParts(disk), FindQuarantinedParts(disk)}) {
+      for (const auto& [id, bytes] : parts) {
+        if (id.GetOrigin() != PartOrigin::kMerge) attempted_parts_.emplace(bytes);
+      }
+    }
+  }
+  const auto add_row = [this](const StampedRow& row) {
+    ModelEvent* const attempted = model_.FindEvent(row);
+    if (attempted != nullptr) attempted->attempted_order_versions.insert(row.stamp.order_version);
+    return true;
+  };
+  for (const std::string& bytes : std::exchange(attempted_parts_, {})) {
+    const auto part = Part::OpenFromMemory(bytes);
+    if (!part.ok()) continue;
+    const VisiblePart visible_part{*part, HashRange{}};
+    PartId failed_part;
+    ScanParts({&visible_part, 1}, {}, std::nullopt, add_row, failed_part).IgnoreError();
+  }
+  return event.attempted_order_versions.contains(order_version);
+}
+
 void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, ModelEvent& event) {
   bool is_valid = stamp == event.stamp;
   if (entry.level == 0 && entry.part.format_version > 1) {
@@ -287,7 +312,8 @@ void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, Mod
         !event.earlier_epoch_versions.contains(event.stamp.order_version) &&
         int64_t(stamp.order_version) >= event.min_order_version;
     is_valid = stamp.commit_version == event.stamp.commit_version &&
-               (may_take_attempt || event.order_versions.contains(stamp.order_version));
+               (event.order_versions.contains(stamp.order_version) ||
+                (may_take_attempt && HasAttempt(event, stamp.order_version)));
     model_.SetStamp(event, stamp);
     world_.IncrementCounter("merge.lowered_order");
   }

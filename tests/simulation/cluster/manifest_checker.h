@@ -28,6 +28,8 @@ class ManifestChecker {
                   EventModel& model, Verdict& verdict);
 
   void SetObservers(Observers observers) { observers_ = std::move(observers); }
+  // part is an encoded insert part, which may never commit.
+  void RecordInsertAttempt(const std::string& part) { attempted_parts_.insert(part); }
   // The constructor makes it the observer of the log store.
   void ApplyRecord(const LogAppend& append);
 
@@ -128,6 +130,9 @@ class ManifestChecker {
   void FinishRestore(ReplicaId replica_id);
   void ApplyProcess(const proto::Process& process);
   // An insert must stamp its rows above all earlier ones, and a merge must keep each stamp.
+  // Whether a part that was replicated, or that a node has or has quarantined, gives event
+  // order_version.
+  bool HasAttempt(const ModelEvent& event, uint64_t order_version);
   void CheckStamp(const ManifestEntry& entry, RowStamp stamp, ModelEvent& event);
   void ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit);
   // Removes the withheld part. The edit may also have commits.
@@ -173,6 +178,7 @@ class ManifestChecker {
   EventModel& model_;
   Verdict& verdict_;
   Observers observers_;
+  std::set<std::string, std::less<>> attempted_parts_;  // HasAttempt decodes and removes them.
   std::map<NodeId, Server*> nodes_;
   ShardModelMap shards_;
   std::set<ReplicaId> used_replica_ids_;        // In this epoch.

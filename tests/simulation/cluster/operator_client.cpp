@@ -157,6 +157,7 @@ void OperatorClient::CheckRestoredRows(std::string_view rows,
   for (const RowView row : row_list) {
     if (response.expired_count() > 0 && may_be_skipped(row)) continue;
     ModelEvent* const event = model_.FindEvent(row);
+    if (event != nullptr && event->IsErasedAt(response.token_index())) continue;
     if (event == nullptr || !event->IsCommitted() ||
         event->commit_version > response.token_index()) {
       verdict_.ReportSafetyViolation("restore", "token_index {:#x} does not cover {}",

@@ -14,7 +14,7 @@ Message Parse(std::string_view payload) {
 
 class ConnectionObserver {
  public:
-  ConnectionObserver(World& world, const ManifestChecker& manifest_checker, Verdict& verdict,
+  ConnectionObserver(World& world, ManifestChecker& manifest_checker, Verdict& verdict,
                      const FrameObserver& on_frame)
       : world_(world),
         manifest_checker_(manifest_checker),
@@ -51,6 +51,8 @@ class ConnectionObserver {
       calls_[header.call_id] = [this, is_insert, end_call](std::string_view bytes) {
         CountCommitOutcome(is_insert, Parse<proto::CommitResponse>(bytes).outcome());
       };
+    } else if (header.method_id == kReplicateMethod.id) {
+      manifest_checker_.RecordInsertAttempt(Parse<proto::ReplicateRequest>(payload).part());
     } else if (header.method_id == kWriteMethod.id) {
       if (Parse<proto::WriteRequest>(payload).segments_size() > 1) {
         world_.IncrementCounter("relay.combined_write");
@@ -124,7 +126,7 @@ class ConnectionObserver {
   }
 
   World& world_;
-  const ManifestChecker& manifest_checker_;
+  ManifestChecker& manifest_checker_;
   Verdict& verdict_;
   const FrameObserver& on_frame_;
   FrameDecoder request_decoder_;
@@ -135,7 +137,7 @@ class ConnectionObserver {
 
 }  // namespace
 
-void ObserveRpcs(World& world, const ManifestChecker& manifest_checker, Verdict& verdict,
+void ObserveRpcs(World& world, ManifestChecker& manifest_checker, Verdict& verdict,
                  const FrameObserver& on_frame) {
   world.SetStreamObserverFactory([&]() -> StreamObserver {
     return std::bind_front(

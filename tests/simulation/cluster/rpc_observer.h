@@ -11,7 +11,7 @@ using FrameObserver = std::function<void(const FrameHeader&, std::string_view pa
 
 // Decodes the messages on every later connection. It counts the recovery paths that they show, and
 // checks that a coordinator that claims to be current has every earlier commit.
-void ObserveRpcs(World& world, const ManifestChecker& manifest_checker, Verdict& verdict,
+void ObserveRpcs(World& world, ManifestChecker& manifest_checker, Verdict& verdict,
                  const FrameObserver& on_frame);
 
 }  // namespace waybill

@@ -283,10 +283,7 @@ ReadChecker Workload::MakeReadChecker(const proto::ReadOptions& options, std::st
 
 void Workload::CheckAcknowledgement(const ModelEvent& event, LogIndex token_index,
                                     Duration start_time) {
-  const auto is_covered = [token_index](const ModelEvent* erasure) {
-    return erasure->IsCommitted() && erasure->commit_version <= token_index;
-  };
-  if (std::ranges::any_of(event.erasures, is_covered)) return;
+  if (event.IsErasedAt(token_index)) return;
   const Expiry* const expiry = model_.FindExpiry(event);
   // An event that was committed after its expiry has no commit_version.
   if (expiry != nullptr && (expiry->time < start_time || !event.IsCommitted())) {
