@@ -49,9 +49,14 @@ EntryPredicate EntryAttacher::MakePredicate() {
     update_time_ = now;
     source_->occupied.Update((*replica)->GetState().GetManifest());
   }
-  return [occupied = source_->occupied](const ManifestEntry& entry) {
+  // Only an insert omits the rows that the shard's own erasures cover.
+  const ShardState& state = (*replica)->GetState();
+  const auto erasures = state.GetErasures(state.GetHashRange());
+  if (!erasures.ok()) return nullptr;
+  return [occupied = source_->occupied, erasures = *erasures](const ManifestEntry& entry) {
     return !HasErasureRows(entry.part) &&
-           !occupied.Overlaps(entry.visible_range, entry.part.time_range);
+           !occupied.Overlaps(entry.visible_range, entry.part.time_range) &&
+           (erasures == nullptr || !erasures->MayCover(entry.visible_range, entry.part.time_range));
   };
 }
 

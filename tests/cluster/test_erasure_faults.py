@@ -128,3 +128,15 @@ def test_restore_keeps_the_erasures_and_refuses_a_damaged_record_of_them(cluster
         path.unlink()  # The backup's own parts have them too.
         run_operation(target, "restore", directory)
         events.assert_erased(target.get_api())
+
+
+def test_restore_stores_no_event_that_its_target_has_erased(cluster, tmp_path):
+    events, directory = Events(cluster), tmp_path / "backups"
+    run_operation(cluster, "backup", directory)
+    with reserve_cluster(tmp_path / "target") as target:
+        target.bring_up("--shards", 1)
+        events.erase(target.get_api())
+        counts = run_operation(target, "restore", directory)["restore"]
+        assert (counts["inserted"], counts["duplicates"]) == (len(events.kept), len(events.erased))
+        events.assert_erased(target.get_api())
+        assert not list_files_with(target.directory, events.erased)
