@@ -31,6 +31,8 @@ std::vector<PartId> ListUnlistedParts(const NodeContext& context) {
   return ids;
 }
 
+Task<Status> MakeReadyTask(Status status) { co_return status; }
+
 Status MakeWaitError(size_t count, std::string_view activity) {
   if (count == 0) return OkStatus();
   return MakeError(StatusCode::kUnavailable, "{} {}", count, activity);
@@ -128,24 +130,28 @@ Task<Status> ErasurePurgeService::RepeatStep(Job& job, std::function<Task<Status
   co_return OkStatus();
 }
 
+Task<Status> ErasurePurgeService::RepeatCheck(Job& job, std::function<Status()> check) {
+  co_return co_await RepeatStep(job, [&check] { return MakeReadyTask(check()); });
+}
+
 Task<Status> ErasurePurgeService::WaitForManifests(Job& job) {
   const TimePoint start_time = context_->GetTime();
-  co_return co_await RepeatStep(job, [&]() -> Task<Status> {
+  co_return co_await RepeatCheck(job, [&] {
     replicas_.RequestSync();
     const auto is_outdated = [start_time](const ShardState* state) {
       return state->GetCurrentTime() <= start_time;
     };
-    co_return MakeWaitError(std::ranges::count_if(replicas_.ListStates(), is_outdated),
-                            "replicas wait for a coordinator");
+    return MakeWaitError(std::ranges::count_if(replicas_.ListStates(), is_outdated),
+                         "replicas wait for a coordinator");
   });
 }
 
 Task<Status> ErasurePurgeService::WaitForUnlistedParts(Job& job) {
   std::vector<PartId> ids = ListUnlistedParts(*context_);
-  co_return co_await RepeatStep(job, [&]() -> Task<Status> {
+  co_return co_await RepeatCheck(job, [&] {
     const std::vector<PartId> current_ids = ListUnlistedParts(*context_);
     std::erase_if(ids, [&](PartId id) { return !std::ranges::binary_search(current_ids, id); });
-    co_return MakeWaitError(ids.size(), "unlisted parts wait for their removal");
+    return MakeWaitError(ids.size(), "unlisted parts wait for their removal");
   });
 }
 
@@ -178,8 +184,8 @@ Task<Status> ErasurePurgeService::RemoveCopies(Job& job) {
   PartStore& store = context_->store;
   // A recycled segment keeps the bytes of its old records.
   store.DiscardUsedSegments();
-  CO_RETURN_IF_ERROR(co_await RepeatStep(job, [&]() -> Task<Status> {
-    co_return MakeWaitError(store.SpillDiscardedSegments(), "segments wait for their removal");
+  CO_RETURN_IF_ERROR(co_await RepeatCheck(job, [&] {
+    return MakeWaitError(store.SpillDiscardedSegments(), "segments wait for their removal");
   }));
   co_return co_await RepeatStep(job, [&] { return PurgeQuarantine(job); });
 }

@@ -37,6 +37,7 @@ class ErasurePurgeService {
   Task<> RunJob(std::shared_ptr<Job> job);
   // Repeats step, and shows its error, until it succeeds. Fails once nobody asks for job any more.
   Task<Status> RepeatStep(Job& job, std::function<Task<Status>()> step);
+  Task<Status> RepeatCheck(Job& job, std::function<Status()> check);
   Task<Status> WaitForManifests(Job& job);
   // Until each part that no manifest lists now has been listed, removed or quarantined.
   Task<Status> WaitForUnlistedParts(Job& job);

@@ -53,7 +53,7 @@ std::vector<std::string> MakeFeedCursorSeeds() {
   FeedCursor cursor = FeedCursor::MakeOldest({0, 99});
   proto::FeedPosition& position = cursor.positions.emplace_back();
   ToProto(HashRange{100, 999}, position.mutable_hash_range());
-  position.mutable_version()->set_manifest_version(kFirstLogIndex);
+  position.mutable_version()->set_manifest_version(GetFirstIndex(1));
   position.mutable_window()->set_next_hash(500);
   position.mutable_window()->mutable_after()->set_tie_count(1);
   position.set_history_id(7);

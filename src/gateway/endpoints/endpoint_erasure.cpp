@@ -103,19 +103,23 @@ ServerResponse MakeDryRunResponse(std::string_view to_text, std::string_view lat
   return {.body = body + "]}\n"};
 }
 
+using PurgeReply = std::pair<const proto::Process&, StatusOr<proto::PurgeErasedRowsResponse>>;
+
+Task<> PollPurgeJob(Router& router, const proto::PurgeErasedRowsRequest& request,
+                    PurgeReply& reply) {
+  reply.second =
+      co_await router.CallNode(kPurgeErasedRowsMethod, reply.first, request, kPurgeCallTimeout);
+}
+
 // Returns the members of the response of PurgeErasedEvents, apart from "job".
 Task<Json> PollPurgeJobs(EndpointCall& call, const proto::PurgeErasedRowsRequest& request) {
-  using Reply = std::pair<const proto::Process&, StatusOr<proto::PurgeErasedRowsResponse>>;
   const SharedTopology topology = call.router.GetTopology();
-  const auto poll_node = [&](Reply& reply) -> Task<> {
-    reply.second = co_await call.router.CallNode(kPurgeErasedRowsMethod, reply.first, request,
-                                                 kPurgeCallTimeout);
-  };
-  std::list<Reply> replies;
+  std::list<PurgeReply> replies;
   TaskGroup tasks;
   for (const proto::Process& node : topology->GetMessage().processes()) {
     if (node.role() != proto::ROLE_NODE || node.incarnation() == 0) continue;
-    tasks.Spawn(poll_node(replies.emplace_back(node, proto::PurgeErasedRowsResponse())));
+    tasks.Spawn(PollPurgeJob(call.router, request,
+                             replies.emplace_back(node, proto::PurgeErasedRowsResponse())));
   }
   co_await tasks.WaitForAll();
   Json report = {

@@ -30,17 +30,20 @@ Task<Status> PurgeNode(SimulationRun& run, Server& node, bool should_remove_copi
   }
 }
 
+Task<> RequirePurge(SimulationRun& run, Server& node, bool should_remove_copies,
+                    bool& has_failure) {
+  const Status status = co_await PurgeNode(run, node, should_remove_copies, has_failure);
+  if (!status.ok()) run.verdict.ReportLivenessViolation("erased bytes", "{}", status);
+}
+
 // Does not sample the disks, whose checkers allow no node to replace a quarantine entry. Returns
 // the nodes with undecodable entries.
 std::set<const Server*> PurgeNodes(SimulationRun& run, bool should_remove_copies) {
   std::map<const Server*, bool> failures;
   TaskScope jobs;
-  const auto run_job = [&](Server& node) -> Task<> {
-    const Status status = co_await PurgeNode(run, node, should_remove_copies, failures[&node]);
-    if (!status.ok()) run.verdict.ReportLivenessViolation("erased bytes", "{}", status);
-  };
   for (Server* node : run.cluster.GetNodes()) {
-    if (node->IsRunning() && !node->is_forgotten) jobs.Spawn(run_job(*node));
+    if (node->IsRunning() && !node->is_forgotten)
+      jobs.Spawn(RequirePurge(run, *node, should_remove_copies, failures[node]));
   }
   run.Require(
       "erased bytes", [&] { return jobs.IsEmpty(); }, 2 * kRecoveryTimeout,

@@ -57,7 +57,7 @@ class RandomHistory {
   std::string DrawRow() {
     const std::string shipment_id = fmt::format("S{}", random_() % 5);
     const auto time_us = int64_t(random_() % 8);
-    const std::string event = MakeRow(shipment_id, time_us, fmt::to_string(random_() % 6));
+    std::string event = MakeRow(shipment_id, time_us, fmt::to_string(random_() % 6));
     const uint64_t kind = random_() % 40;
     if (kind > 4) return event;
     if (kind > 0) return MakeRetractionRows(event);
