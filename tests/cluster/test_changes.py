@@ -4,7 +4,7 @@ import concurrent.futures
 
 import pytest
 
-from harness.changes import Consumer, list_events
+from harness.changes import Consumer, list_events, save_and_merge_events
 from harness.cluster import reserve_cluster
 from harness.events import make_batch, make_event, make_shipment_id, sort_events
 from harness.operations import list_shard_ids, run_operation
@@ -38,11 +38,12 @@ def test_shipment_has_its_commit_order_and_no_resend(api, limit):
 def test_cursor_repeats_its_changes_on_any_node_after_a_merge(shared_cluster):
     consumer = start_consumer(shared_cluster.get_api())
     position, events = consumer.position, make_batch(300)
-    save_merged_events(shared_cluster, events)
+    save_and_merge_events(shared_cluster, events)
     for name in shared_cluster.list_processes("node"):
         consumer = Consumer(shared_cluster.get_api(name), limit=40)
         consumer.position = position
-        assert sort_events(list_events(consumer.read_all())) == sort_events(events)
+        own_events = [event for event in list_events(consumer.read_all()) if event in events]
+        assert sort_events(own_events) == sort_events(events)
 
 
 def test_partitions_divide_the_shipments(api):

@@ -6,7 +6,7 @@ import re
 import pytest
 
 from harness.api import build_timeline_path
-from harness.changes import Consumer
+from harness.changes import Consumer, save_and_merge_events
 from harness.erasure import (
     erase_shipments,
     list_files_with,
@@ -24,7 +24,6 @@ from harness.events import (
     make_shipment_id,
     make_timeline,
 )
-from harness.retention import save_merged_events
 from harness.upgrades import replace_binary, start_previous_release
 from harness.waiting import wait_until
 
@@ -60,7 +59,7 @@ def test_reads_and_resends_obey_erasures(shared_cluster, api, state):
     if state == "inserted":
         api.save_events(batch)
     elif state == "merged":
-        save_merged_events(shared_cluster, batch)
+        save_and_merge_events(shared_cluster, batch)
         api.save_events([events[9], tie])
     consumer.read_all()
     bounds = {"from": format_time(2), "to": format_time(6)}
@@ -156,7 +155,7 @@ def test_cursors_stay_valid_when_their_ties_are_retracted(shared_cluster, api, o
 def test_wait_ends_once_no_node_has_the_bytes(shared_cluster, api, tmp_path):
     erased_events, kept_events = make_secret_events(20), make_secret_events(20)
     retracted_events = [kept_events.pop(), kept_events.pop(0)]
-    save_merged_events(shared_cluster, erased_events[:10] + kept_events + retracted_events)
+    save_and_merge_events(shared_cluster, erased_events[:10] + kept_events + retracted_events)
     api.save_events(erased_events[10:])
     assert list_files_with(shared_cluster.directory, erased_events)
     shared_cluster.run_command("erase", erased_events[0]["shipment_id"], "--wait")

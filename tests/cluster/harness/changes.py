@@ -1,6 +1,7 @@
 """A consumer of the change feed."""
 
-from harness.events import sort_events
+from harness.events import make_batch, sort_events
+from harness.waiting import wait_until
 
 
 class Consumer:
@@ -64,3 +65,20 @@ class Consumer:
 
 def list_events(changes):
     return [change["event"] for change in changes]
+
+
+def save_and_merge_events(cluster, events):
+    """Save events, and then others until a merge has taken them, as it takes no lone part."""
+
+    def list_insert_parts():
+        indexes = range(len(cluster.get_status()["shards"]))
+        parts = [part for index in indexes for part in cluster.list_parts(index)]
+        return {part["id"] for part in parts if not part["level"]}
+
+    def has_merged():
+        cluster.get_api().save_events(make_batch(20))
+        return part_ids.isdisjoint(list_insert_parts())
+
+    cluster.get_api().save_events(events)
+    part_ids = list_insert_parts()
+    wait_until(has_merged, "insert merges")
