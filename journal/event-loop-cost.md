@@ -46,6 +46,20 @@ the gain is about 6%.
 `transport.md` records that the kernel refused huge pages for the code. It needs segments that are aligned to 2 MiB in
 the file and in memory, and a file system with large folios. The pages stay shared between the processes.
 
+## Fewer wake-ups (calculated, not measured)
+
+A loop could sleep until a tick that the machine's processes share, and then poll. No sender would have to wake it, and
+one timer interrupt would serve several processes. A node has about 920 wake-ups a second. With random arrivals:
+
+| tick, ms | ticks with work, a second | added to a plain lookup, ms | added to a commit of seven hops, ms |
+|---|---|---|---|
+| 0.5 | 740 | 1.25 | 3 |
+| 1 | 600 | 2.5 | 6 |
+| 2 | 420 | 5 | 13 |
+
+Those counts omit the ticks without work, which cost a wake-up too. Release 3's lookup p99 is 4.6 ms, and ours 2.9 to 4.8,
+so only the first row could fit. It would pay only if a timer's wake-up is much cheaper than a sender's.
+
 ## Wrong guess
 
 `operator new` is the largest symbol in user space, and its time is the load of a cold block's link. An array avoids that
