@@ -1,0 +1,49 @@
+# The shipment directory
+
+## Problem
+
+A lookup without `from` probed one filter for each stored day. With 100 days and caches of 1.3% of the data, that took
+130 to 345 disk reads, even for an unknown shipment, and 3,000 IOPS answered about 50 of 625 lookups a second.
+
+## Options
+
+Only the chosen one was built.
+
+| option | outcome |
+|---|---|
+| Keep the filters in memory | Rejected. They take 10 to 55 GB for 2.5 TB, and the probes still grow with the days. |
+| Filters transposed across days | Rejected. They need one size, and the parts differ. |
+| Merge finished days into longer periods | Rejected. Retention deletes whole days, and each event would be written again. |
+| A map from a shipment to its days | Rejected. Each day then costs a block list and a block, unless 9 GB of block lists stay in memory. |
+| **A map from a shipment's hash to its blocks** | Chosen. One read for each run, and one for each part that holds the shipment. |
+
+The directory is local and derived. It lists the parts that it covers, and excludes only those, so no commit, merge or
+split has to update it, and nothing can make it stale. The price is that each node builds its own, also after seeding,
+and that any damage starts it again.
+
+Runs are merged once the reads that a merge would have saved equal its cost, and always down to three. During a build
+from old data there are up to twelve, so that they are not rewritten for each batch. The parts of a day that still gets
+inserts wait for an hour, because merges would replace their addresses.
+
+Release 3 does not know the files, so they exist only from cluster version 4.
+
+## Figures
+
+One shard with 100 days and 43 million events, written by release 3. Shipments live a week. Each node has 1 MiB of
+`cache_mib`, and the page cache holds 1.3% of its parts and indexes. Disk reads for each item, from one run:
+
+| | release 3 | with the directory |
+|---|---|---|
+| timeline of an old shipment | 290 to 345 | 11.1 |
+| of a recent one | 204 to 219 | 9.8 |
+| of an unknown one | 130 to 153 | 0.7 |
+| latest event of an old, a recent and an unknown shipment | | 2.0, 1.7, 0.7 |
+| the same for each of 100 old shipments in one request | | 5.6 |
+| a late event of a stored shipment | | 1.1 |
+| a resent recent event, and an old one | | 2.0, 3.9 |
+
+The second column also has the footers, section lists and dictionaries in a cache of their own, and no read-ahead. The
+directory took 0.63 bytes for each event, and 9 CPU seconds on each node to build.
+
+The build has a low priority. At a load average of 170 it had not finished when the measurement began, and a timeline
+took 18 to 71 reads. All answers were right.
