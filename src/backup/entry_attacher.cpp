@@ -1,5 +1,9 @@
 #include "backup/entry_attacher.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
 #include <utility>
 
 #include "common/log.h"
@@ -19,7 +23,7 @@ constexpr Duration kUpdateInterval = 200ms;
 EntryAttacher::EntryAttacher(const BackupTaskContext& context,
                              const proto::BackupTaskRequest& request, RestoreRules rules)
     : context_(context), request_(request), rules_(std::move(rules)) {
-  source_->should_stop = [this] { return request_.should_stop(); };
+  source_->should_stop = [this] { return request_.should_stop() || HasMissedErasure(); };
 }
 
 // An attach outlives a cancelled task.
@@ -33,13 +37,25 @@ StatusOr<std::shared_ptr<Replica>> EntryAttacher::FindReplica() const {
   return context_.replicas.FindReplica(state->GetShardId());
 }
 
-StatusOr<RestoreRules> EntryAttacher::MakeCurrentRules() const {
+StatusOr<std::shared_ptr<const ErasureSet>> EntryAttacher::GetShardErasures() const {
   const HashRange hash_range = FromProto(request_.range().hash_range());
   ASSIGN_OR_RETURN(const ShardState* const state, context_.FindState(hash_range, 0));
-  ASSIGN_OR_RETURN(const auto erasures, state->GetErasures(hash_range));
+  return state->GetErasures(hash_range);
+}
+
+RestoreRules EntryAttacher::MakeRules(const std::shared_ptr<const ErasureSet>& erasures) const {
   if (erasures == nullptr) return rules_;
-  if (rules_.erasures == nullptr) return RestoreRules{rules_.origin, erasures};
-  return RestoreRules{rules_.origin, std::make_shared<ErasureSet>(*rules_.erasures, *erasures)};
+  if (rules_.erasures == nullptr) return {rules_.origin, erasures};
+  return {rules_.origin, std::make_shared<ErasureSet>(*rules_.erasures, *erasures)};
+}
+
+bool EntryAttacher::HasMissedErasure() const {
+  const auto erasures = GetShardErasures();
+  if (!erasures.ok()) return true;
+  return *erasures != nullptr && std::ranges::any_of(copies_, [&](const Copy& copy) {
+    return (*erasures)->MayCover(copy.hash_range, copy.time_range,
+                                 {.first = copy.erasure_version + 1});
+  });
 }
 
 EntryPredicate EntryAttacher::MakePredicate() {
@@ -49,14 +65,9 @@ EntryPredicate EntryAttacher::MakePredicate() {
     update_time_ = now;
     source_->occupied.Update((*replica)->GetState().GetManifest());
   }
-  // Only an insert omits the rows that the shard's own erasures cover.
-  const ShardState& state = (*replica)->GetState();
-  const auto erasures = state.GetErasures(state.GetHashRange());
-  if (!erasures.ok()) return nullptr;
-  return [occupied = source_->occupied, erasures = *erasures](const ManifestEntry& entry) {
+  return [occupied = source_->occupied](const ManifestEntry& entry) {
     return !HasErasureRows(entry.part) &&
-           !occupied.Overlaps(entry.visible_range, entry.part.time_range) &&
-           (erasures == nullptr || !erasures->MayCover(entry.visible_range, entry.part.time_range));
+           !occupied.Overlaps(entry.visible_range, entry.part.time_range);
   };
 }
 
@@ -88,7 +99,12 @@ Task<> EntryAttacher::RunWorker(std::deque<BackupEntry>& queue,
 
 Task<Status> EntryAttacher::AttachEntry(BackupEntry entry) {
   if (request_.should_stop()) co_return absl::CancelledError("the task was stopped");
-  CO_ASSIGN_OR_RETURN(const RestoreRules rules, MakeCurrentRules());
+  CO_ASSIGN_OR_RETURN(const auto erasures, GetShardErasures());
+  const RestoreRules rules = MakeRules(erasures);
+  const auto copy =
+      copies_.insert(copies_.end(), {entry.entry.visible_range, entry.entry.part.time_range,
+                                     erasures == nullptr ? 0 : erasures->GetVersion()});
+  const absl::Cleanup remove_copy = [this, copy] { copies_.erase(copy); };
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<DownloadedParts> download,
                       co_await DownloadEntry(context_, entry, rules));
   if (request_.should_stop()) co_return absl::CancelledError("the task was stopped");

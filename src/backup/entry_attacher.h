@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <memory>
 #include <vector>
 
@@ -27,9 +28,20 @@ class EntryAttacher {
   bool HasUnknownOutcome() const { return has_unknown_outcome_; }
 
  private:
+  // An entry that is being attached, without the rows that the erasures up to a version cover.
+  struct Copy {
+    HashRange hash_range;
+    TimeRange time_range;
+    uint64_t erasure_version = 0;
+  };
+
   StatusOr<std::shared_ptr<Replica>> FindReplica() const;
+  StatusOr<std::shared_ptr<const ErasureSet>> GetShardErasures() const;
   // Adds the shard's own erasures to rules_, as its writer would apply them.
-  StatusOr<RestoreRules> MakeCurrentRules() const;
+  RestoreRules MakeRules(const std::shared_ptr<const ErasureSet>& erasures) const;
+  // Whether a later erasure may cover a row of copies_. An attach asks after it has published its
+  // parts, from when on a purge waits for them.
+  bool HasMissedErasure() const;
   Task<> RunWorker(std::deque<BackupEntry>& queue, std::vector<BackupEntry>& failed_entries);
   Task<Status> AttachEntry(BackupEntry entry);
 
@@ -41,6 +53,7 @@ class EntryAttacher {
   int attach_count_ = 0;                      // In flight.
   bool had_complete_counts_ = false;          // Before AttachEntries.
   bool has_unknown_outcome_ = false;
+  std::list<Copy> copies_;
 };
 
 }  // namespace waybill

@@ -15,6 +15,7 @@ from harness.operations import (
     run_operation,
     save_bulk_events,
     submit_operation,
+    wait_for_operation,
 )
 from harness.retention import save_merged_events
 from harness.waiting import wait_until
@@ -65,23 +66,32 @@ def test_attached_parts_lack_the_events_that_the_cluster_has_erased(new_cluster,
     assert sum(part["rows"] for part in attached_parts) == counts["inserted"]
 
 
+def list_staged_files(cluster):
+    names = cluster.list_processes("node")
+    return [path for name in names for path in cluster.get_data_directory(name).glob("staging/*")]
+
+
+def test_erasure_during_a_download_leaves_no_attached_row(new_cluster, backup):
+    cluster, (directory, event_count) = new_cluster, backup
+    cluster.bring_up("--shards", 1)
+    with limit_transfers(cluster):
+        operation_id = submit_operation(cluster, "restore", directory)
+        wait_until(lambda: list_staged_files(cluster), "a staged part")
+        cluster.run_command("erase", "ties", "--wait")
+    counts = wait_for_operation(cluster, operation_id)["restore"]
+    assert (counts["inserted"], counts["duplicates"]) == (event_count - len(TIES), len(TIES))
+
+
 def test_cancelled_attach_has_exact_counts_and_leaves_no_file(new_cluster, backup):
     cluster, (directory, event_count) = new_cluster, backup
     cluster.bring_up("--shards", 1)
-
-    def list_staged_files():
-        names = cluster.list_processes("node")
-        return [
-            path for name in names for path in cluster.get_data_directory(name).glob("staging/*")
-        ]
-
     with limit_transfers(cluster):
         operation_id = submit_operation(cluster, "restore", directory)
-        wait_until(list_staged_files, "a staged part")
+        wait_until(lambda: list_staged_files(cluster), "a staged part")
         counts = cancel_operation(cluster, operation_id)["restore"]
     assert counts["inserted"] == cluster.get_api().count_events() < event_count
     assert "has_uncounted_events" not in counts
-    wait_until(lambda: not list_staged_files(), "the removal of the staged files")
+    wait_until(lambda: not list_staged_files(cluster), "the removal of the staged files")
 
 
 def test_backup_reads_a_large_reused_part_only_on_request(new_cluster, tmp_path):
