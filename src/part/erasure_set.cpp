@@ -20,10 +20,10 @@ void ErasureRun::Builder::AddRow(const StampedRow& row) {
   const std::optional<Erasure> erasure = ParseErasureRow(row);
   if (!erasure) return;
   run_->min_last_time_us_ = std::min(run_->min_last_time_us_, erasure->time_range.last);
-  if (erasure->kind == Erasure::Kind::kReorder) return;
-  const Fingerprint key = erasure->kind == Erasure::Kind::kRetract
-                              ? erasure->event_digest
-                              : ComputeFingerprint(erasure->shipment_id);
+  // A reorder keeps the zero key. It covers no row, but ListRetractions shows it to a cursor.
+  Fingerprint key;
+  if (erasure->kind == Erasure::Kind::kRetract) key = erasure->event_digest;
+  if (erasure->kind == Erasure::Kind::kErase) key = ComputeFingerprint(erasure->shipment_id);
   run_->entries_.push_back({row.GetHash(), erasure->time_range, key, row.stamp.commit_version});
   run_->time_range_.Include(erasure->time_range);
   run_->commit_versions_.Include(row.stamp.commit_version);

@@ -116,6 +116,7 @@ Status LocateTie(const proto::ExportedTie& tie, ShipmentLookup& lookup, ReadCont
   if (const ErasureSet* const erasures = FindErasureSet(lookup.parts)) {
     retracted_ties = erasures->ListRetractions(lookup.shipment_id, lookup.time_range.first);
   }
+  const bool has_moved_tie = std::erase(retracted_ties, Fingerprint{}) > 0;
   const auto own_position =
       std::ranges::find(positions, tie_breaker, &TimelinePosition::tie_breaker);
   const bool is_stored = own_position != positions.end();
@@ -127,20 +128,24 @@ Status LocateTie(const proto::ExportedTie& tie, ShipmentLookup& lookup, ReadCont
     return context.refusal = MakeAmbiguousCursorError("the cursor has no tie count");
   }
 
-  // The number of stored ties that were exported. Each retracted one may have been exported too.
+  // A retraction would hide from the count that a restore has moved or inserted another tie.
+  if (!is_stored && tie.tie_count() > 1) {
+    return context.refusal = MakeAmbiguousCursorError("the event of the cursor was retracted");
+  }
+  if (has_moved_tie && !retracted_ties.empty() && positions.size() > size_t{is_stored}) {
+    return context.refusal =
+               MakeAmbiguousCursorError("ties of the cursor were retracted and moved");
+  }
+  if (!is_stored) return OkStatus();
+
+  // Each retracted tie may have been exported too.
   const uint64_t exported_count = std::max<uint64_t>(tie.tie_count(), 1);
-  Range<uint64_t> counts{exported_count - std::min(exported_count, retracted_ties.size()),
-                         std::min(exported_count - !is_stored, positions.size())};
-  if (is_stored) {
-    const uint64_t count = own_position - positions.begin() + 1;
-    counts = counts.Intersect({count, count});
+  const uint64_t count = own_position - positions.begin() + 1;
+  if (count > exported_count || count + retracted_ties.size() < exported_count) {
+    return context.refusal = MakeForeignCursorError();
   }
-  if (counts.IsEmpty()) return context.refusal = MakeForeignCursorError();
-  if (counts.first != counts.last) {
-    return context.refusal = MakeAmbiguousCursorError("several ties of the cursor were retracted");
-  }
-  lookup.after_ties.count = counts.first;
-  if (counts.first > 0) lookup.after = positions[counts.first - 1];
+  lookup.after_ties.count = count;
+  lookup.after = *own_position;
   return OkStatus();
 }
 

@@ -105,6 +105,25 @@ class TieCursorTest : public testing::Test {
   Rows rows_ = {MakeRow("a", 1, "x"), MakeRow("a", 1, "y"), MakeRow("a", 1, "z")};
 };
 
+TEST_F(TieCursorTest, ExportRefusesACursorWhereARetractionCanHideAMovedTie) {
+  const auto resume_export = [&](RangeScan scan, bool has_reorder, size_t index, uint64_t count) {
+    std::string erasure_rows = MakeRetractionRows(rows_[1]);
+    Erasure reorder = Erasure::MakeRetraction(ViewRow(rows_[2]));
+    reorder.kind = Erasure::Kind::kReorder;
+    if (has_reorder) AppendErasureRow(reorder, erasure_rows);
+    ErasureRun::Builder builder;
+    for (const RowView row : SplitRows(erasure_rows)) builder.AddRow({row});
+    scan.parts[0].erasures = {std::make_shared<ErasureSet>(std::vector{builder.FinishRun()})};
+    return ReadExport(scan, MakeResumeRequest(rows_[index], count));
+  };
+  // The export has returned rows_[1], which is then retracted, and rows_[0].
+  EXPECT_EQ(resume_export(MakeScan(2, 1, 3), false, 0, 2).value(), Rows{rows_[2]});
+  EXPECT_TRUE(absl::IsInvalidArgument(resume_export(MakeScan(2, 1, 0), true, 0, 2).status()));
+  // The cursor's own row is the retracted one.
+  EXPECT_EQ(resume_export(MakeScan(2, 1, 3), false, 1, 1).value(), (Rows{rows_[0], rows_[2]}));
+  EXPECT_TRUE(absl::IsInvalidArgument(resume_export(MakeScan(1, 2, 3), false, 1, 2).status()));
+}
+
 TEST_F(TieCursorTest, ExportRefusesACursorWithoutATieCountAmongTies) {
   // The export may have read (2, 1, 3), and so has not returned rows_[0].
   for (const std::string& row : rows_) {
