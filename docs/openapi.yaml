@@ -745,6 +745,7 @@ paths:
                         last_time: {type: string}
                         first_hash: {type: string}
                         last_hash: {type: string}
+                        has_erasures: {type: boolean}
                   events: {$ref: "#/components/schemas/Count"}
                   job: {type: string}
                   finished: {type: boolean}

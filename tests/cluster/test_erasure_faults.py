@@ -1,5 +1,6 @@
 """No old copy brings an erased event back, and no other event is touched."""
 
+import json
 import shutil
 
 import pytest
@@ -7,13 +8,13 @@ import pytest
 from harness.backups import get_failure, list_stored_parts
 from harness.cluster import reserve_cluster
 from harness.commands import run_waybill
-from harness.disk_faults import flip_bit
+from harness.disk_faults import flip_bit, list_part_files, list_segment_files
 from harness.erasure import erase_shipments, list_files_with, make_secret_events, retract_events
 from harness.etcd import erase_etcd
 from harness.events import sort_events
 from harness.operations import run_operation
 from harness.retention import save_merged_events
-from harness.single_shard import list_entries
+from harness.single_shard import NODE_NAMES, list_entries
 from harness.snapshots import quarantine_parts
 from harness.waiting import wait_until
 
@@ -140,3 +141,22 @@ def test_restore_stores_no_event_that_its_target_has_erased(cluster, tmp_path):
         assert (counts["inserted"], counts["duplicates"]) == (len(events.kept), len(events.erased))
         events.assert_erased(target.get_api())
         assert not list_files_with(target.directory, events.erased)
+
+
+def test_accept_loss_names_a_lost_erasure(cluster):
+    Events(cluster).erase(cluster.get_api())
+    cluster.run_command("local", "stop", *NODE_NAMES)
+    for directory in map(cluster.get_data_directory, NODE_NAMES):
+        for path in [*list_part_files(directory), *list_segment_files(directory)]:
+            path.unlink()
+    cluster.start_processes(*NODE_NAMES)
+    command = ["accept-loss", "--shard", 1, "--json"]
+    wait_until(
+        lambda: cluster.run_command(*command, "--dry-run", expected_exit_code=None).returncode == 0,
+        "a plan",
+    )
+    for flag in "--dry-run", "--yes":
+        result = cluster.run_command(*command, flag)
+        parts = [part for part in json.loads(result.stdout)["parts"] if part.get("has_erasures")]
+        assert parts
+        assert all(f"part {part['id']} has erasures" in result.stderr for part in parts)

@@ -25,6 +25,17 @@ std::string FormatLostParts(const Json& report) {
   return FormatTable(rows);
 }
 
+void WarnOfLostErasures(const Json& parts) {
+  for (const Json& part : parts) {
+    if (!IsTrue(part, "has_erasures")) continue;
+    PrintDiagnostic(
+        fmt::format("warning: part {} has erasures; without it, erased events may be returned and "
+                    "stored again, so "
+                    "repeat the erasures and retractions afterwards",
+                    EscapeText(FormatCell(part, "id"))));
+  }
+}
+
 // Removes exactly those of part_ids that are still live, which the operator has confirmed.
 Task<StatusOr<Json>> RemoveAndSalvageParts(Runtime& runtime, const AcceptLossOptions& options,
                                            const Json& part_ids) {
@@ -92,6 +103,7 @@ Status RunAcceptLoss(const AcceptLossOptions& options, OutputFormat format) {
                      options.shard_id);
   }
   if (format == OutputFormat::kText) PrintText(FormatLostParts(plan));
+  WarnOfLostErasures(parts);
   if (options.is_dry_run) {
     if (format == OutputFormat::kJson) PrintJson(plan);
     return OkStatus();

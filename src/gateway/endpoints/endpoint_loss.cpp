@@ -243,6 +243,7 @@ Json RenderLoss(ShardId shard_id, uint64_t job_id, const LostEntries& lost) {
                      {"last_time", FormatTimestamp(entry.part.time_range.last)},
                      {"first_hash", fmt::format("{:016x}", entry.visible_range.first)},
                      {"last_hash", fmt::format("{:016x}", entry.visible_range.last)}});
+    if (HasErasureRows(entry.part)) parts.back()["has_erasures"] = true;
   }
   return {{"shard", shard_id},
           {"parts", std::move(parts)},

@@ -39,7 +39,8 @@ class Consumer:
         elif change["type"] == "retract":
             self.changes_by_digest.pop(change["event_digest"], None)
         elif change["type"] == "reorder":
-            self.changes_by_digest.get(change["event_digest"], {})["order"] = change["order"]
+            kept = self.changes_by_digest.get(change["event_digest"], dict(change))
+            kept["order"] = min(kept["order"], change["order"])
         else:
             self.changes_by_digest = {
                 digest: kept
