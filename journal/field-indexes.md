@@ -24,3 +24,18 @@ shipments on a node is stored as "any shipment", which bounds a page, and such a
 
 Keys must be equal whenever the filter's values are, so `"7"` and `7.0` share one. The unit tests compare the index
 with the filter.
+
+## Figures
+
+One run on the directory's 100 cold days, with an index on `event_id`. That is the costliest field, since every event has
+its own value. A value that a shipment's 25 events share was not measured.
+
+| quantity | measured |
+|---|---|
+| size | 17 bytes for each event, or 48% of the parts |
+| build | 1.3 CPU seconds for a million events on each node |
+| a value without a match | 2.0 disk reads |
+| a value with one match | 50 disk reads and 2.7 MB |
+
+The match is costly, probably because a column scan does not use the directory's addresses: it reads the footer, the
+lists and the dictionary of each part that holds the shipment, past the cache.

@@ -45,5 +45,8 @@ One shard with 100 days and 43 million events, written by release 3. Shipments l
 The second column also has the footers, section lists and dictionaries in a cache of their own, and no read-ahead. The
 directory took 0.63 bytes for each event, and 9 CPU seconds on each node to build.
 
+A second run, with 2 MiB of cache, counted the days too: an old shipment took 10.5 reads for 8.2 days, and a recent one
+9.5 for 5.9.
+
 The build has a low priority. At a load average of 170 it had not finished when the measurement began, and a timeline
 took 18 to 71 reads. All answers were right.
