@@ -5,6 +5,7 @@
 #include "part/part_writer.h"
 #include "part/row_order.h"
 #include "simulation/recovery_tests/operation_fixture.h"
+#include "storage/layout.h"
 
 namespace waybill {
 namespace {
@@ -128,6 +129,44 @@ class AttachTest : public OperationFixture {
     }
   }
 
+  // The replica that is copying a part of the backup, or null.
+  Server* FindAttacher() {
+    for (Server* node : ListReplicas(0)) {
+      const auto files = node->process.GetDisk().ListDirectory("/data/staging");
+      for (const DirectoryEntry& file : files.value_or(std::vector<DirectoryEntry>())) {
+        if (file.name.ends_with(kPartialSuffix)) return node;
+      }
+    }
+    return nullptr;
+  }
+
+  void SetCoordinatorLinksCut(Server& node, bool is_cut) {
+    for (Server* coordinator : cluster_.GetCoordinators()) {
+      SimulatedNetwork::SetLinkCut(node.process.GetNetworkHost(),
+                                   coordinator->process.GetNetworkHost(), is_cut);
+    }
+  }
+
+  // Holds back the first attach after its replica has found the range vacant, until a resend of its
+  // rows has committed. Only the coordinator can then notice the overlap.
+  Task<> ResendDuringFirstCommit() {
+    Clock& clock = cluster_.GetClientClock();
+    Server* attacher = nullptr;
+    while ((attacher = FindAttacher()) == nullptr) co_await SleepFor(clock, 50us);
+    SetCoordinatorLinksCut(*attacher, true);
+    co_await SleepFor(clock, 1s);
+    EXPECT_EQ(attached_row_count_, 0);
+    std::string rows;
+    for (const auto& day_rows : backup_rows_) {
+      for (const std::string& row : day_rows) rows += row;
+    }
+    for (std::optional<WriteResult> result; !result || !result->error.ok();) {
+      result = co_await SimulatedCluster::CallNode<WriteResult>(
+          GetRackPeer(*attacher), [rows](NodeProgram& program) { return program.WriteRows(rows); });
+    }
+    SetCoordinatorLinksCut(*attacher, false);
+  }
+
   Task<> CrashServers() {
     for (int count = 0; count < 6; ++count) {
       Random& random = world_.GetRandom();
@@ -164,6 +203,12 @@ TEST_P(AttachTest, StoresEachEventOnceBesideResends) {
   for (int count = 0; count < 2; ++count) resends_.Spawn(ResendEvents());
   RunRestore();
   EXPECT_GT(attached_row_count_, 0);
+}
+
+TEST_P(AttachTest, DelayedCommitLosesBesideResends) {
+  StopLoad();
+  faults_.Spawn(ResendDuringFirstCommit());
+  RunRestore();
 }
 
 TEST_P(AttachTest, StoresEachEventOnceDespiteCrashesAndASplit) {
