@@ -71,6 +71,8 @@ void WriteResult::ApplyPredecessorReceipt(const StatusOr<proto::WriteResponse>& 
   } else if (receipt->earlier_inserted_count() > 0) {
     inserted_count = std::min(receipt->earlier_inserted_count(), duplicate_count);
     duplicate_count -= inserted_count;
+    // An erasure may have followed that attempt. erased_count is a part of duplicate_count.
+    erased_count = std::min(erased_count, duplicate_count);
     uncertain_count = 0;
   }
 }

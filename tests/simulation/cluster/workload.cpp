@@ -314,9 +314,8 @@ void Workload::CheckErasedCount(const EventList& saved_events, const WriteResult
     max_count += event->IsErased();
   }
   world_.IncrementCounter("erasure.refused_event", result.erased_count);
-  if (result.erased_count >= min_count &&
-      result.erased_count <= std::min(max_count, result.duplicate_count))
-    return;
+  max_count = std::min(max_count, result.duplicate_count);
+  if (result.erased_count >= min_count && result.erased_count <= max_count) return;
   verdict_.ReportSafetyViolation("write result", "erased_count is {}; expected {} to {}",
                                  result.erased_count, min_count, max_count);
 }
