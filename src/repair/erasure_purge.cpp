@@ -31,6 +31,23 @@ std::vector<PartId> ListUnlistedParts(const NodeContext& context) {
   return ids;
 }
 
+// The expected head of a recovered insert part is unknown, so only the next insert would decide it,
+// and an idle shard has none. No commit counts on such a copy, because a holder is named with its
+// incarnation.
+void QuarantineRecoveredParts(const NodeContext& context, std::span<const PartId> ids) {
+  for (ShardState* state : context.shard_states) {
+    if (state->IsRetired() || !state->IsConfirmed() || !state->IsCaughtUp()) continue;
+    for (const PartId id : ids) {
+      const auto part = state->GetUnlistedParts().find(id);
+      if (part != state->GetUnlistedParts().end() && part->second.is_recovered &&
+          part->second.state == UnlistedPart::State::kPendingInsert) {
+        state->QuarantinePart(id, QuarantineReason::kUnknown,
+                              "from an earlier run, and undecided when erased rows were purged");
+      }
+    }
+  }
+}
+
 Task<Status> MakeReadyTask(Status status) { co_return status; }
 
 Status MakeWaitError(size_t count, std::string_view activity) {
@@ -149,6 +166,7 @@ Task<Status> ErasurePurgeService::WaitForManifests(Job& job) {
 Task<Status> ErasurePurgeService::WaitForUnlistedParts(Job& job) {
   std::vector<PartId> ids = ListUnlistedParts(*context_);
   co_return co_await RepeatCheck(job, [&] {
+    QuarantineRecoveredParts(*context_, ids);
     const std::vector<PartId> current_ids = ListUnlistedParts(*context_);
     std::erase_if(ids, [&](PartId id) { return !std::ranges::binary_search(current_ids, id); });
     return MakeWaitError(ids.size(), "unlisted parts wait for their removal");

@@ -30,6 +30,7 @@ struct UnlistedPart {
   LogIndex max_version = UINT64_MAX;
   // False if this process skipped edits, one of which may have committed the part.
   bool has_seen_all_edits = true;
+  bool is_recovered = false;   // Found at the start, and not received again.
   bool was_listed = false;     // In this run.
   bool is_reinserted = false;  // Since the shard became unconfirmed.
 };

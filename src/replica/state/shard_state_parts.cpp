@@ -203,7 +203,8 @@ void ShardState::AddRecoveredPart(const PartInfo& info, bool is_retired) {
       .state = is_retired ? UnlistedPart::State::kRetired : UnlistedPart::State::kPendingInsert,
       .entry = MakeUnlistedEntry(info),
       .expected_head_version = manifest_.GetHeadVersion(),
-      .has_seen_all_edits = false};
+      .has_seen_all_edits = false,
+      .is_recovered = true};
 }
 
 std::vector<PartId> ShardState::ListUndecidedParts() const {
