@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "part/time_buckets.h"
 #include "simulation/world/world.h"
 #include "support/formats.h"
 #include "unit/replica/test_rows.h"
@@ -56,7 +57,8 @@ class DuplicateCheckerTest : public testing::Test, private WorkerPool {
     std::optional<Status> result;
   };
 
-  DuplicateCheckerTest() {
+  // Without has_time_buckets, the first costly check also starts a job that reads them.
+  explicit DuplicateCheckerTest(bool has_time_buckets = true) {
     const PartId id = PartId::Make(1, 1, 1, PartOrigin::kMerge);
     const auto part = MakeGroupPart(id, {MakeNumberedBatch(0, kStoredRowCount)}).part;
     const auto file = store_->GetStagingArea().CreateFile(id).value();
@@ -68,6 +70,9 @@ class DuplicateCheckerTest : public testing::Test, private WorkerPool {
     ToProto(ManifestEntry{.part = part->GetInfo(), .level = 1, .insert_versions = {1, 1}},
             update.mutable_snapshot()->add_entries());
     state_.ApplyUpdate(update);
+    if (has_time_buckets) {
+      state_.SetTimeBuckets(id, std::make_shared<TimeBuckets>(TimeBuckets::Read(*part).value()));
+    }
     job_lanes_.clear();
   }
 
@@ -160,6 +165,19 @@ TEST_F(DuplicateCheckerTest, BackfillDoesNotDelayALiveBatchWithManyLateRows) {
   EXPECT_THAT(job_lanes_, SizeIs(5));
   ReleaseBackfillJobs();
   EXPECT_EQ(live_check.result, OkStatus());
+}
+
+class TimeBucketLoadTest : public DuplicateCheckerTest {
+ protected:
+  TimeBucketLoadTest() : DuplicateCheckerTest(/*has_time_buckets=*/false) {}
+};
+
+TEST_F(TimeBucketLoadTest, BucketsOfAPartAreReadOnce) {
+  for (int count = 0; count < 10; ++count) StartCheck(0, kStoredRowCount);
+  EXPECT_THAT(job_lanes_, SizeIs(4 + 1));
+  ReleaseBackfillJobs();
+  EXPECT_THAT(job_lanes_, SizeIs(10 + 1));
+  for (const Check& check : checks_) EXPECT_THAT(check.batch->GetRows(), IsEmpty());
 }
 
 }  // namespace
