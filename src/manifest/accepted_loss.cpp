@@ -70,6 +70,8 @@ Decision<std::vector<PartId>> RecordBuilder::AddAcceptedLoss(
   for (const ManifestEntry& loss : losses) ToProto(loss, edit.add_losses());
   if (topology.HasFeature(kPendingPartsFeature)) {
     for (const ManifestEntry& entry : removal.inputs) ToProto(entry, edit.add_pending_parts());
+    // The feed starts with the same cluster version, so no cursor precedes an earlier loss.
+    edit.set_resets_feed(true);
   }
   return removed_ids;
 }

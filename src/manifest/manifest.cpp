@@ -171,7 +171,7 @@ void Manifest::ReplayEdit(const proto::ShardEdit& edit) {
   for (const proto::ManifestEntry& entry : edit.added()) SetEntry(FromProto(entry));
   if (edit.has_cutoff_us()) SetCutoff(edit.cutoff_us());
   if (!edit.losses().empty()) SetLosses(edit.losses());
-  if (!edit.losses().empty() || edit.resets_feed()) feed_start_version_ = edit.version();
+  if (edit.resets_feed()) feed_start_version_ = edit.version();
   for (const proto::PartId& id : edit.resolved_parts()) pending_parts_.erase(FromProto(id));
   AddPendingParts(edit.pending_parts());
   version_ = edit.version();

@@ -52,6 +52,7 @@ Decision<size_t> RecordBuilder::AddResolvedParts(const proto::ResolvePartsReques
   }
   if (losses != manifest.GetLosses()) {
     for (const ManifestEntry& loss : losses) ToProto(loss, edit.add_losses());
+    edit.set_resets_feed(true);
   }
   return ids.size();
 }
