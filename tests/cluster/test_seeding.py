@@ -159,7 +159,12 @@ def prepare_large_parts(cluster):
     return *stable_part, open_sizes
 
 
-def test_seeding_never_finishes(cluster):
+def test_seeding_never_finishes(new_cluster):
+    cluster = new_cluster
+    # Parts of LARGE_PART_ROW_COUNT rows are merged at twice this setting.
+    cluster.directory.mkdir(parents=True, exist_ok=True)
+    (cluster.directory / "node.toml").write_text(f"merge_fan_in = {MERGE_FAN_IN // 2}\n")
+    cluster.bring_up("--shards=1", "--spare-nodes=1")
     recipient_directory = cluster.get_data_directory(RECIPIENT)
     stable_id, stable_bytes, open_sizes = prepare_large_parts(cluster)
     assert sum(open_sizes.values()) > stable_bytes
