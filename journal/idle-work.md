@@ -78,3 +78,8 @@ worked off their backlog. Telling a busy writer from a slow one would need its t
 The files for probes, heartbeats, health checks, role moves and catch-up had 99 duration constants in release 3, and have
 84. `rpc/liveness.h` holds the shared ones. `ProbeTimeoutBackoff` stays beside the latency estimate: a slow reply says that
 a handler is slow, and only a late probe says that the process stalls.
+
+## On a quiet machine
+
+Three alternating runs of 9b3dce0 and 3755a782 on 32 cores of their own: an idle 48 x 3 took 1.28 to 1.53 cores, and 0.66 to
+0.76 with these changes and the others in between.

@@ -186,3 +186,15 @@ and 260 ms of the wait. Two further causes are known from the code and the logs,
   start, in the middle of the burst, and without holding the appends as the appender does. The appender moves the leader back
   1.5 s later. The launcher could wait for fast commits, or ask the appender for the transfer.
 - A gateway that found a node unreachable by a lookup uses it as a relay again as soon as it listens.
+
+Three alternating runs of 9b3dce0 and 3755a782 on a quiet machine, longest waits in ms:
+
+| | release 3 | now |
+|---|---|---|
+| 48 x 3 at half the load: the rack's loss | 217, 200, 256 | 268, 268, 225 |
+| its return | 232, 166, 156 | 153, 118, 182 |
+| 24 x 3 at twice the load with an equal backlog: the return | 692, 414, 684 | 688, 1,401, 5,865 |
+| cores that the host took during those | 0.4, 0.0, 1.4 | 0.1, 0.9, 4.3 |
+
+Release 3's stall of over a second did not occur there, so the rewrite of the segments is not confirmed as its cause. The
+return at the peak is an open miss, and was not traced.
