@@ -303,7 +303,7 @@ std::optional<std::vector<uint64_t>> ListMatchingShipments(std::span<const KeyMa
     if (!match) return std::nullopt;
     for (const IndexValue& value : *match) {
       if (value.hash == kAnyShipment) return std::nullopt;
-      if (hash_range.Contains(value.hash)) hashes.push_back(value.hash);
+      if (hash_range.Contains(value.hash)) hashes.push_back(+value.hash);
     }
     if (hashes.size() > max_count) return std::nullopt;
   }

@@ -1,6 +1,7 @@
 #include "simulation/cluster/event_model.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -64,9 +65,14 @@ ModelEvent& EventModel::AddEvent(const RowFields& fields) {
   WAYBILL_CHECK(is_new);
   ordered_events_.emplace(event.GetRow(), &event);
   auto& timeline = timelines_[std::string(fields.shipment_id)];
-  for (const ModelEvent* other : timeline) {
+  // Erasures have the greatest time, so they end the timeline.
+  for (const ModelEvent* other : std::views::reverse(timeline)) {
+    if (!IsErasureRow(other->GetRow())) break;
     LinkErasure(*other, event);
-    LinkErasure(event, events_[other->index]);
+  }
+  const bool is_erasure = IsErasureRow(event.GetRow());
+  for (const ModelEvent* other : timeline) {
+    if (is_erasure) LinkErasure(event, events_[other->index]);
     if (other->acknowledgements.empty()) continue;
     event.min_order_version =
         std::max(event.min_order_version, int64_t(other->stamp.order_version) + 1);

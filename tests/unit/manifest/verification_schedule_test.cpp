@@ -39,7 +39,8 @@ TEST(VerificationScheduleTest, BackupsAtAnyIntervalsReadEachPartOnceInAPeriod) {
 }
 
 TEST(VerificationScheduleTest, DailyBackupReadsAThirtieth) {
-  EXPECT_NEAR(CountSelectedParts({kStartUs, kStartUs + kMicrosecondsPerDay}), kPartCount / 30, 40);
+  EXPECT_NEAR(CountSelectedParts({kStartUs, kStartUs + kMicrosecondsPerDay}), kPartCount / 30.0,
+              40);
 }
 
 TEST(VerificationScheduleTest, ReadsSmallPartsEarly) {
