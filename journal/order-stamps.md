@@ -51,7 +51,9 @@ value, through splits, shard merges and `recover`. Every copy keeps the stamp, a
   The first form refused any higher count. An independent model tester showed that a new tie raises the count of a
   descending cursor. Refusing only a lower count let a new tie cancel a lowered one. So a descending cursor also has
   the highest stamp of its returned ties, which every new tie exceeds, and a digest of them, because a tie that a
-  restore inserts below that stamp would cancel too.
+  restore inserts below that stamp would cancel too. Ascending cursors kept the count, until a retraction could cancel a
+  lowered tie. Now every timeline, scan and feed cursor has the digest, and the difference must be that of retracted ties.
+  With over 16 retractions of one shipment and time there is no search, and the cursor is refused if that time has a reorder.
 - **Exports** sort each run of ties on the replica, and read a run of over 1 MiB as a timeline does. A client
   computes its cursor from a line, which has no stamp, so the replica finds the row by its tie breaker.
 

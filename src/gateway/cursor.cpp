@@ -53,6 +53,16 @@ std::string FormatTimeAndTieBreaker(RowView row) {
                      tie_breaker.low);
 }
 
+// Removes the result of FormatTieCount from cursor. A malformed one stays, and gives 0.
+uint64_t ConsumeTieCount(std::string_view& cursor) {
+  const size_t separator_index = cursor.find(kTieCountSeparator);
+  if (separator_index == std::string_view::npos) return 0;
+  uint64_t tie_count = 0;
+  if (!absl::SimpleAtoi(std::string(cursor.substr(separator_index + 1)), &tie_count)) return 0;
+  cursor = cursor.substr(0, separator_index);
+  return tie_count;
+}
+
 }  // namespace
 
 std::string FormatToken(ClusterId cluster_id, LogIndex index, uint64_t history_id) {
@@ -115,32 +125,22 @@ std::string FormatTieCount(uint64_t tie_count) {
   return tie_count == 0 ? "" : fmt::format("{}{}", kTieCountSeparator, tie_count);
 }
 
-uint64_t ConsumeTieCount(std::string_view& cursor) {
-  const size_t separator_index = cursor.find(kTieCountSeparator);
-  if (separator_index == std::string_view::npos) return 0;
-  uint64_t tie_count = 0;
-  if (!absl::SimpleAtoi(std::string(cursor.substr(separator_index + 1)), &tie_count)) return 0;
-  cursor = cursor.substr(0, separator_index);
-  return tie_count;
-}
-
 std::string FormatCursorTies(const CursorTies& ties) {
-  if (ties.count == 0 || !ties.max_order_version) return FormatTieCount(ties.count);
+  if (ties.count == 0) return "";
   return fmt::format("{}{}{:016x}{:016x}", FormatTieCount(ties.count), kTieCountSeparator,
-                     uint64_t(*ties.max_order_version), ties.digest);
+                     uint64_t(ties.max_order_version), ties.digest);
 }
 
-std::optional<proto::ReturnedTies> ConsumeReturnedTies(std::string_view& cursor) {
+void ConsumeCursorTies(std::string_view& cursor, proto::ReturnedTies& ties) {
   const size_t separator_index = cursor.rfind(kTieCountSeparator);
-  if (separator_index == cursor.find(kTieCountSeparator)) return std::nullopt;
+  if (separator_index == std::string_view::npos) return;
+  std::string_view position = cursor.substr(0, separator_index);
   std::string_view suffix = cursor.substr(separator_index + 1);
+  const uint64_t count = ConsumeTieCount(position);
   const auto words = ConsumeHexWords<2>(suffix, "");
-  if (!words || !suffix.empty()) return std::nullopt;
-  cursor = cursor.substr(0, separator_index);
-  proto::ReturnedTies ties;
-  ties.set_max_order_version(int64_t((*words)[0]));
-  ties.set_digest((*words)[1]);
-  return ties;
+  if (count == 0 || !words || !suffix.empty()) return;
+  cursor = position;
+  ToProto({count, int64_t((*words)[0]), (*words)[1]}, &ties);
 }
 
 std::string FormatTimelineCursor(RowView last_row, uint64_t order_version, bool is_descending) {

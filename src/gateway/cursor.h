@@ -25,24 +25,14 @@ std::string FormatCursorToken(ClusterId cluster_id, LogIndex manifest_version);
 // cluster issued it, since a restore changes the positions of equal times.
 StatusOr<LogIndex> ConsumeCursorToken(std::string_view& cursor, ClusterId cluster_id);
 
-// From cluster version 4, the position in a cursor is followed by the number of returned rows with
-// the last one's shipment and time. It shows whether a restore has moved a row across the position.
-// Returns that suffix, which is empty for a tie_count of 0.
+// Returns the suffix of an export cursor, which is empty for a tie_count of 0.
 std::string FormatTieCount(uint64_t tie_count);
-// Removes the suffix from cursor, and returns its count. A malformed one stays, and gives 0.
-uint64_t ConsumeTieCount(std::string_view& cursor);
 
-// In a descending cursor, the fields of proto::ReturnedTies follow that count. Returns both.
+// From cluster version 4, this suffix follows the position in a timeline's or a scan's cursor. It
+// is empty if ties.count is 0.
 std::string FormatCursorTies(const CursorTies& ties);
-// Removes those fields from cursor. A malformed suffix stays.
-std::optional<proto::ReturnedTies> ConsumeReturnedTies(std::string_view& cursor);
-
-// Moves the result of FormatCursorTies from cursor to a TimelineRequest or a ScanRequest.
-template <typename Request>
-void ConsumeCursorTies(std::string_view& cursor, Request& request) {
-  if (const auto ties = ConsumeReturnedTies(cursor)) *request.mutable_returned_ties() = *ties;
-  request.set_after_tie_count(ConsumeTieCount(cursor));
-}
+// Moves that suffix from cursor to ties. A malformed one stays.
+void ConsumeCursorTies(std::string_view& cursor, proto::ReturnedTies& ties);
 
 // Returns the cursor for the rows that follow last_row in its shipment's timeline.
 std::string FormatTimelineCursor(RowView last_row, uint64_t order_version, bool is_descending);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "part/part_merger.h"
+#include "query/cursor_ties.h"
 #include "query/timeline_position.h"
 
 namespace waybill {
@@ -27,7 +28,9 @@ class ChangeCollector {
  public:
   explicit ChangeCollector(const ChangeScan& scan)
       : scan_(scan), hash_(scan.rows.hash_range.first) {
-    if (scan.after) after_ = {scan.after->commit_version(), FromProto(scan.after->position())};
+    if (!scan.after) return;
+    after_ = {scan.after->commit_version(), FromProto(scan.after->position())};
+    tie_detector_ = TieCrossingDetector(FromProto(scan.after->returned_ties()));
   }
 
   // Returns false once the page has ended.
@@ -44,7 +47,7 @@ class ChangeCollector {
     }
     const ChangeKey key{row.stamp.commit_version,
                         TimelinePosition::FromRow(row, row.stamp.order_version)};
-    if (after_ && SkipReturnedRow(key)) return true;
+    if (after_ && SkipReturnedRow(row, key)) return true;
     if (first_excluded_key_ && key > *first_excluded_key_) return true;
     changes_.push_back({key, change_bytes_.size()});
     change_bytes_ += row.GetBytes();
@@ -59,6 +62,7 @@ class ChangeCollector {
 
   ChangePage FinishPage() {
     if (!page_.next_hash) FinishHash();
+    page_.has_crossed_tie |= tie_detector_.HasCrossedTie();
     return std::move(page_);
   }
 
@@ -83,13 +87,15 @@ class ChangeCollector {
     return false;
   }
 
-  // A restore only lowers order versions, and an erasure only removes ties.
-  bool SkipReturnedRow(const ChangeKey& key) {
-    if (key.IsTieOf(*after_)) {
-      skipped_tie_count_ += key <= *after_;
-      const bool has_moved =
+  bool SkipReturnedRow(RowView row, const ChangeKey& key) {
+    // No restore moves the row of an erasure.
+    if (key.IsTieOf(*after_) && !IsErasureRow(row)) {
+      page_.has_crossed_tie |=
           key.position.tie_breaker == after_->position.tie_breaker && key != *after_;
-      page_.has_crossed_tie |= has_moved || skipped_tie_count_ > scan_.after->tie_count();
+      if (key <= *after_) {
+        tie_detector_.AddSkippedTie(row, key.position.order_version,
+                                    FindErasureSet(scan_.rows.parts));
+      }
     }
     return key <= *after_;
   }
@@ -123,10 +129,13 @@ class ChangeCollector {
       proto::ChangeKey& next_after = page_.next_after.emplace();
       next_after.set_commit_version(last_key.commit_version);
       ToProto(last_key.position, next_after.mutable_position());
-      next_after.set_tie_count((after_ && last_key.IsTieOf(*after_) ? skipped_tie_count_ : 0) +
-                               std::ranges::count_if(changes_, [&](const Change& change) {
-                                 return change.key.IsTieOf(last_key);
-                               }));
+      CursorTies ties;
+      if (after_ && last_key.IsTieOf(*after_)) ties = tie_detector_.GetReturnedTies();
+      for (const Change& change : changes_) {
+        if (!change.key.IsTieOf(last_key)) continue;
+        ties.AddRow(RowView(GetRowBytes(change).data()), change.key.position.order_version);
+      }
+      ToProto(ties, next_after.mutable_returned_ties());
       return EndPage();
     }
     changes_.clear();
@@ -144,7 +153,7 @@ class ChangeCollector {
   std::string change_bytes_;
   std::optional<ChangeKey> after_;
   std::optional<ChangeKey> first_excluded_key_;
-  uint64_t skipped_tie_count_ = 0;
+  TieCrossingDetector tie_detector_;
 };
 
 }  // namespace

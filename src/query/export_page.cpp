@@ -106,12 +106,13 @@ Status MakeAmbiguousCursorError(std::string_view cause) {
       cause);
 }
 
-// Sets lookup.after, and after_ties.count, to the position of tie among the rows of lookup.
-Status LocateTie(const proto::ExportedTie& tie, ShipmentLookup& lookup, ReadContext& context) {
+// Sets lookup.after to the position of tie, and returns the number of rows of lookup up to it.
+StatusOr<uint64_t> LocateTie(const proto::ExportedTie& tie, ShipmentLookup& lookup,
+                             ReadContext& context) {
   const Fingerprint tie_breaker{tie.tie_breaker_high(), tie.tie_breaker_low()};
-  if (tie_breaker == Fingerprint{}) return OkStatus();
+  if (tie_breaker == Fingerprint{}) return 0;
   ASSIGN_OR_RETURN(const std::vector<TimelinePosition> positions, ListPositions(lookup, context));
-  if (positions.empty()) return OkStatus();
+  if (positions.empty()) return 0;
   std::vector<Fingerprint> retracted_ties;
   if (const ErasureSet* const erasures = FindErasureSet(lookup.parts)) {
     retracted_ties = erasures->ListRetractions(lookup.shipment_id, lookup.time_range.first);
@@ -136,7 +137,7 @@ Status LocateTie(const proto::ExportedTie& tie, ShipmentLookup& lookup, ReadCont
     return context.refusal =
                MakeAmbiguousCursorError("ties of the cursor were retracted and moved");
   }
-  if (!is_stored) return OkStatus();
+  if (!is_stored) return 0;
 
   // Each retracted tie may have been exported too.
   const uint64_t exported_count = std::max<uint64_t>(tie.tie_count(), 1);
@@ -144,9 +145,8 @@ Status LocateTie(const proto::ExportedTie& tie, ShipmentLookup& lookup, ReadCont
   if (count > exported_count || count + retracted_ties.size() < exported_count) {
     return context.refusal = MakeForeignCursorError();
   }
-  lookup.after_ties.count = count;
   lookup.after = *own_position;
-  return OkStatus();
+  return count;
 }
 
 // Reads only the ties of row that follow after_tie.
@@ -160,7 +160,7 @@ StatusOr<ExportPage> ReadTies(const RangeScan& scan, RowView row,
                         .parts = scan.parts};
   std::erase_if(lookup.parts,
                 [&](const VisiblePart& part) { return !part.visible_range.Contains(lookup.hash); });
-  RETURN_IF_ERROR(LocateTie(after_tie, lookup, context));
+  ASSIGN_OR_RETURN(const uint64_t skipped_count, LocateTie(after_tie, lookup, context));
   ASSIGN_OR_RETURN(proto::TimelineResponse timeline, ReadTimeline(lookup, UINT32_MAX, context));
   page.rows = std::move(*timeline.mutable_rows());
   if (!timeline.has_more()) return page;
@@ -170,7 +170,7 @@ StatusOr<ExportPage> ReadTies(const RangeScan& scan, RowView row,
   proto::ExportedTie& resume_tie = page.resume_tie.emplace();
   resume_tie.set_tie_breaker_high(tie_breaker.high);
   resume_tie.set_tie_breaker_low(tie_breaker.low);
-  resume_tie.set_tie_count(lookup.after_ties.count + rows.size());
+  resume_tie.set_tie_count(skipped_count + rows.size());
   return page;
 }
 

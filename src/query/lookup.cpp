@@ -12,7 +12,7 @@ class TimelineCollector {
   TimelineCollector(const ShipmentLookup& lookup, size_t max_row_count)
       : order_{lookup.is_descending},
         after_(lookup.after),
-        tie_detector_(lookup.is_descending, lookup.after_ties),
+        tie_detector_(lookup.after_ties),
         erasures_(FindErasureSet(lookup.parts)),
         max_row_count_(max_row_count),
         time_range_(lookup.time_range) {

@@ -194,7 +194,7 @@ Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(proto::Time
   CO_ASSIGN_OR_RETURN(ShipmentLookup lookup, MakeLookup(std::move(*request.mutable_shipment_id()),
                                                         time_range, request.is_descending()));
   if (request.has_after()) lookup.after = FromProto(request.after());
-  lookup.after_ties = CursorTies::FromRequest(request);
+  lookup.after_ties = FromProto(request.returned_ties());
 
   const HashRange hash_range{lookup.hash, lookup.hash};
   CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(hash_range, request.options()));

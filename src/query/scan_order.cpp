@@ -1,39 +1,8 @@
 #include "query/scan_order.h"
 
-#include <span>
 #include <utility>
 
 namespace waybill {
-namespace {
-
-// Beyond this many retractions of one shipment and time, only the counts are compared.
-constexpr size_t kMaxSubsetSearchSize = 16;
-
-// Whether count of ties have the digest of CursorTies.
-bool HasSubset(std::span<const Fingerprint> ties, uint64_t count, uint64_t digest) {
-  if (count == 0 || count > ties.size()) return count == 0 && digest == 0;
-  return ties.size() > kMaxSubsetSearchSize || HasSubset(ties.subspan(1), count, digest) ||
-         HasSubset(ties.subspan(1), count - 1, digest - ties.front().low);
-}
-
-}  // namespace
-
-void TieCrossingDetector::AddSkippedTie(RowView row, uint64_t order_version,
-                                        const ErasureSet* erasures) {
-  if (int64_t(order_version) > returned_.max_order_version.value_or(INT64_MAX)) return;
-  skipped_.AddRow(row);
-  if (skipped_.count == 1 && erasures != nullptr) {
-    retracted_ties_ = erasures->ListRetractions(row.GetShipmentId(), row.GetTime());
-  }
-}
-
-bool TieCrossingDetector::HasCrossedTie() const {
-  if (returned_.count == 0 || skipped_.count == 0) return false;
-  // Without a digest: a restore only lowers order versions, so an ascending page skips more.
-  if (!returned_.max_order_version) return !is_descending_ && skipped_.count > returned_.count;
-  return !HasSubset(retracted_ties_, returned_.count - skipped_.count,
-                    returned_.digest - skipped_.digest);
-}
 
 ScanKey FromProto(const proto::ScanKey& key) {
   return {{key.time(), key.hash()},
@@ -61,7 +30,7 @@ RowPage::RowPage(const proto::ScanRequest& request)
     : order_{request.is_descending(), request.filter().has_latest()},
       max_row_count_(request.max_row_count()),
       max_byte_count_(request.max_byte_count()),
-      tie_detector_(request.is_descending(), CursorTies::FromRequest(request)) {
+      tie_detector_(FromProto(request.returned_ties())) {
   if (request.has_after()) after_key_ = FromProto(request.after());
   if (request.has_before()) end_key_ = FromProto(request.before());
 }
@@ -104,10 +73,10 @@ CursorTies RowPage::SummarizeLastTies() const {
   if (after_key_ && after_key_->position == position) {
     ties = tie_detector_.GetReturnedTies();
     if (ties.count == 0) return {};
-  } else if (order_.is_descending) {
-    ties.max_order_version = order_.OrientOrderVersion(first_tie->first.order_version);
   }
-  for (auto tie = first_tie; tie != rows_.end(); ++tie) ties.AddRow(RowView(tie->second.data()));
+  for (auto tie = first_tie; tie != rows_.end(); ++tie) {
+    ties.AddRow(RowView(tie->second.data()), order_.OrientOrderVersion(tie->first.order_version));
+  }
   return ties;
 }
 

@@ -12,6 +12,7 @@
 #include "part/erasure_set.h"
 #include "part/row_stamp.h"
 #include "proto/query.pb.h"
+#include "query/cursor_ties.h"
 
 namespace waybill {
 
@@ -57,48 +58,6 @@ struct ScanOrder {
     return {OrientWord(time_us), OrientWord(hash)};
   }
   ScanKey ComputeKey(RowView row, uint64_t order_version) const;
-};
-
-// The ties of a cursor's row that the earlier pages had, including that row.
-struct CursorTies {
-  template <typename Request>
-  static CursorTies FromRequest(const Request& request) {
-    CursorTies ties{.count = request.after_tie_count()};
-    if (request.has_returned_ties()) {
-      ties.max_order_version = request.returned_ties().max_order_version();
-      ties.digest = request.returned_ties().digest();
-    }
-    return ties;
-  }
-
-  void AddRow(RowView row) {
-    ++count;
-    digest += row.ComputeTieBreaker().low;
-  }
-
-  uint64_t count = 0;  // 0 if it is unknown.
-  // As in proto::ReturnedTies. Only a descending cursor has them.
-  std::optional<int64_t> max_order_version;
-  uint64_t digest = 0;
-};
-
-// Detects that a restore has moved a tie across a cursor. The ties that a page skips must be those
-// that were returned, apart from retracted ones, and from new ones that a descending page skips.
-class TieCrossingDetector {
- public:
-  TieCrossingDetector(bool is_descending, const CursorTies& returned)
-      : is_descending_(is_descending), returned_(returned) {}
-
-  // erasures may be null.
-  void AddSkippedTie(RowView row, uint64_t order_version, const ErasureSet* erasures = nullptr);
-  bool HasCrossedTie() const;
-  const CursorTies& GetReturnedTies() const { return returned_; }
-
- private:
-  bool is_descending_;
-  CursorTies returned_;
-  CursorTies skipped_;
-  std::vector<Fingerprint> retracted_ties_;
 };
 
 // Keeps the first of the rows that are offered to it, without a gap, within a count and a size.

@@ -55,7 +55,7 @@ std::vector<std::string> MakeFeedCursorSeeds() {
   ToProto(HashRange{100, 999}, position.mutable_hash_range());
   position.mutable_version()->set_manifest_version(GetFirstIndex(1));
   position.mutable_window()->set_next_hash(500);
-  position.mutable_window()->mutable_after()->set_tie_count(1);
+  position.mutable_window()->mutable_after()->mutable_returned_ties()->set_count(1);
   position.set_history_id(7);
   const std::string text = FormatFeedCursor(kFuzzClusterId, cursor).substr(kCursorPrefix.size());
   std::string bytes;

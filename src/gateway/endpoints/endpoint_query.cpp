@@ -67,7 +67,7 @@ StatusOr<proto::ScanRequest> MakeScanRequest(const EndpointCall& call, const Que
   if (const std::string* const cursor = parameters.FindValue("cursor")) {
     std::string_view position = *cursor;
     ASSIGN_OR_RETURN(const LogIndex version, ConsumeCursorToken(position, call.cluster_id));
-    ConsumeCursorTies(position, request);
+    ConsumeCursorTies(position, *request.mutable_returned_ties());
     if (!position.starts_with(prefix)) return MakeCursorError(*cursor);
     position.remove_prefix(prefix.size());
     ASSIGN_OR_RETURN(const ScanKey after, ParseScanCursor(position, is_descending));

@@ -29,7 +29,7 @@ Status LoadTimelineRequest(const EndpointCall& call, proto::TimelineRequest& req
   if (const std::string* const cursor = call.parameters.FindValue("cursor")) {
     std::string_view position = *cursor;
     ASSIGN_OR_RETURN(const LogIndex version, ConsumeCursorToken(position, call.cluster_id));
-    ConsumeCursorTies(position, request);
+    ConsumeCursorTies(position, *request.mutable_returned_ties());
     ASSIGN_OR_RETURN(*request.mutable_after(),
                      ParseTimelineCursor(position, request.shipment_id(), is_descending));
     RequirePreviousVersion(version, *request.mutable_options());
@@ -43,13 +43,11 @@ CursorTies SummarizeLastTies(const proto::TimelineRequest& request,
   const int64_t time_us = rows.back().GetTime();
   CursorTies ties;
   if (request.has_after() && request.after().time_us() == time_us) {
-    ties = CursorTies::FromRequest(request);
+    ties = FromProto(request.returned_ties());
     if (ties.count == 0) return {};
-  } else if (request.is_descending()) {
-    ties.max_order_version = page.max_tie_order_version();
   }
   for (const RowView row : rows) {
-    if (row.GetTime() == time_us) ties.AddRow(row);
+    if (row.GetTime() == time_us) ties.AddRow(row, page.max_tie_order_version());
   }
   return ties;
 }

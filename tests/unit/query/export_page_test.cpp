@@ -8,6 +8,7 @@
 
 #include "part/part_writer.h"
 #include "part/row_order.h"
+#include "query/change_page.h"
 #include "query/lookup.h"
 #include "query/scan_order.h"
 #include "unit/query/query_service_fixture.h"
@@ -145,12 +146,15 @@ TEST_F(TieCursorTest, ExportRefusesACursorThatARowHasCrossed) {
 }
 
 TEST_F(TieCursorTest, TimelineRefusesACursorThatARowHasCrossed) {
+  CursorTies ties;
+  ties.AddRow(ViewRow(rows_[0]), 1);
+  ties.AddRow(ViewRow(rows_[1]), 2);
   const auto read_page = [&](int64_t third_version) {
     ShipmentLookup lookup{.shipment_id = "a",
                           .hash = HashShipmentId("a"),
                           .after = TimelinePosition::FromRow(ViewRow(rows_[1]), 2),
                           .parts = MakeScan(1, 2, third_version).parts,
-                          .after_ties = {.count = 2}};
+                          .after_ties = ties};
     ReadContext context = ReadContext::ForWorker();
     return ReadTimeline(lookup, 10, context);
   };
@@ -158,10 +162,91 @@ TEST_F(TieCursorTest, TimelineRefusesACursorThatARowHasCrossed) {
   EXPECT_TRUE(absl::IsInvalidArgument(read_page(-1).status()));
 }
 
+// The first page returns rows_[0] and rows_[1]. Then rows_[0] is retracted, so the number of ties
+// before the cursor is unchanged if a restore also lowers rows_[2].
+class RetractedTieTest : public TieCursorTest, public testing::WithParamInterface<bool> {
+ protected:
+  RangeScan MakeSecondScan() const {
+    RangeScan scan = MakeScan(2, 3, GetParam() ? 1 : 4);
+    const std::string retraction = MakeRetractionRows(rows_[0]);
+    ErasureRun::Builder builder;
+    builder.AddRow({ViewRow(retraction)});
+    scan.parts[0].erasures = {std::make_shared<ErasureSet>(std::vector{builder.FinishRun()})};
+    return scan;
+  }
+
+  CursorTies GetReturnedTies() const {
+    CursorTies ties;
+    ties.AddRow(ViewRow(rows_[0]), 2);
+    ties.AddRow(ViewRow(rows_[1]), 3);
+    return ties;
+  }
+};
+
+TEST_P(RetractedTieTest, TimelineRefusesItsCursorOnlyIfATieWasLowered) {
+  ShipmentLookup lookup{.shipment_id = "a",
+                        .hash = HashShipmentId("a"),
+                        .after = TimelinePosition::FromRow(ViewRow(rows_[1]), 3),
+                        .parts = MakeSecondScan().parts,
+                        .after_ties = GetReturnedTies()};
+  ReadContext context = ReadContext::ForWorker();
+  const StatusOr<proto::TimelineResponse> page = ReadTimeline(lookup, 10, context);
+  ASSERT_EQ(absl::IsInvalidArgument(page.status()), GetParam());
+  if (page.ok()) EXPECT_EQ(page->rows(), rows_[2]);
+}
+
+TEST_P(RetractedTieTest, ScanRefusesItsCursorOnlyIfATieWasLowered) {
+  proto::ScanRequest request;
+  request.set_max_row_count(10);
+  request.set_max_byte_count(kMiB);
+  ToProto(GetReturnedTies(), request.mutable_returned_ties());
+  ToProto(ScanOrder().ComputeKey(ViewRow(rows_[1]), 3), request.mutable_after());
+  const RangeScan scan = MakeSecondScan();
+  RowPage page(request);
+  page.OfferRow(ViewRow(rows_[1]), 3, FindErasureSet(scan.parts));
+  page.OfferRow(ViewRow(rows_[2]), GetParam() ? 1 : 4, FindErasureSet(scan.parts));
+  EXPECT_EQ(page.HasForeignCursor(), GetParam());
+}
+
+TEST_P(RetractedTieTest, FeedRefusesItsCursorOnlyIfATieWasLowered) {
+  ChangeScan scan{.rows = MakeScan(2, 3, 4), .max_row_count = 2, .max_byte_count = kMiB};
+  PartId failed_part;
+  const ChangePage first_page = ReadChangePage(scan, failed_part).value();
+  ASSERT_EQ(first_page.rows, rows_[0] + rows_[1]);
+  scan.rows = MakeSecondScan();
+  scan.rows.hash_range.first = first_page.next_hash.value();
+  scan.after = first_page.next_after;
+  const ChangePage page = ReadChangePage(scan, failed_part).value();
+  ASSERT_EQ(page.has_crossed_tie, GetParam());
+  if (!page.has_crossed_tie) EXPECT_EQ(page.rows, rows_[2]);
+}
+
+INSTANTIATE_TEST_SUITE_P(HasLoweredTie, RetractedTieTest, testing::Bool());
+
+TEST_F(TieCursorTest, ManyRetractionsDoNotHideALoweredTie) {
+  CursorTies returned;
+  ErasureRun::Builder builder;
+  for (int index = 0; index < 40; ++index) {
+    const std::string row = MakeRow("a", 1, std::to_string(index));
+    returned.AddRow(ViewRow(row), 2);
+    builder.AddRow({ViewRow(MakeRetractionRows(row))});
+  }
+  Erasure reorder = Erasure::MakeRetraction(ViewRow(rows_[0]));
+  reorder.kind = Erasure::Kind::kReorder;
+  std::string reorder_row;
+  AppendErasureRow(reorder, reorder_row);
+  builder.AddRow({ViewRow(reorder_row)});
+  const ErasureSet erasures({builder.FinishRun()});
+  TieCrossingDetector detector(returned);
+  detector.AddSkippedTie(ViewRow(rows_[0]), 1, &erasures);
+  EXPECT_TRUE(detector.HasCrossedTie());
+}
+
 TEST_F(TieCursorTest, DescendingTimelineAcceptsANewTieButNoLoweredOne) {
   const auto read_page = [&](int64_t third_version, uint64_t tie_count) {
-    CursorTies ties{.max_order_version = int64_t(tie_count) + 1};
-    for (size_t index = 1; index <= tie_count; ++index) ties.AddRow(ViewRow(rows_[index]));
+    CursorTies ties;
+    for (size_t index = 1; index <= tie_count; ++index)
+      ties.AddRow(ViewRow(rows_[index]), index + 1);
     ShipmentLookup lookup{.shipment_id = "a",
                           .hash = HashShipmentId("a"),
                           .is_descending = true,
@@ -177,12 +262,12 @@ TEST_F(TieCursorTest, DescendingTimelineAcceptsANewTieButNoLoweredOne) {
 }
 
 TEST_F(TieCursorTest, DescendingCursorDetectsALoweredTieBesideAnAddedOne) {
-  CursorTies returned{.max_order_version = 5};
-  returned.AddRow(ViewRow(rows_[0]));
-  returned.AddRow(ViewRow(rows_[1]));
+  CursorTies returned;
+  returned.AddRow(ViewRow(rows_[0]), 3);
+  returned.AddRow(ViewRow(rows_[1]), 5);
   // A restore inserts the first version, and a client the second.
   for (const uint64_t added_version : {4, 6}) {
-    TieCrossingDetector detector(/*is_descending=*/true, returned);
+    TieCrossingDetector detector(returned);
     detector.AddSkippedTie(ViewRow(rows_[0]), 3);
     detector.AddSkippedTie(ViewRow(rows_[2]), added_version);
     EXPECT_TRUE(detector.HasCrossedTie()) << added_version;
@@ -193,7 +278,9 @@ TEST_F(TieCursorTest, ScanCountsTiesAndRefusesACursorThatARowHasCrossed) {
   proto::ScanRequest request;
   request.set_max_row_count(10);
   request.set_max_byte_count(kMiB);
-  request.set_after_tie_count(1);
+  CursorTies ties;
+  ties.AddRow(ViewRow(rows_[0]), 1);
+  ToProto(ties, request.mutable_returned_ties());
   ToProto(ScanOrder().ComputeKey(ViewRow(rows_[0]), 1), request.mutable_after());
   RowPage page(request);
   page.OfferRow(ViewRow(rows_[0]), 1);
