@@ -47,6 +47,8 @@ class ReplicaReader {
   static constexpr Duration kProbeInterval = 1s;
   // A replica that another has overtaken after ReadPolicy::stall_delay is asked last for this long.
   static constexpr Duration kStallPenalty = 30s;
+  // So is one on which such a read fails after this long, as it does without a current manifest.
+  static constexpr Duration kSlowFailureDuration = 500ms;
   // A replica on which a query has timed out follows its peers, but not the avoided one, this long.
   static constexpr Duration kTimeoutPenalty = 5min;
   // No new round of attempts starts this long after the read began.
@@ -182,7 +184,8 @@ Task<> ReplicaReader::RecordOutcome(Task<StatusOr<Response>> call, NodeId node_i
                                     const ReadPolicy& policy, const Topology& topology,
                                     Round<Response>& round) {
   bool is_answered = false;
-  const absl::Cleanup record_latency = [&, start_time = runtime_.clock.GetTime()] {
+  const TimePoint start_time = runtime_.clock.GetTime();
+  const absl::Cleanup record_latency = [&] {
     RecordLatency(node_id, policy, start_time, is_answered);
   };
   ++round.pending_count;
@@ -190,6 +193,10 @@ Task<> ReplicaReader::RecordOutcome(Task<StatusOr<Response>> call, NodeId node_i
   --round.pending_count;
   is_answered = response.ok();
   if (IsMisrouted(response.status())) topology_.RequestRefresh(topology);
+  if (policy.stall_delay && absl::IsUnavailable(response.status()) &&
+      runtime_.clock.GetTime() - start_time >= kSlowFailureDuration) {
+    stall_expiry_times_[node_id] = runtime_.clock.GetTime() + kStallPenalty;
+  }
   if (response.ok() || IsRequestError(response.status())) {
     if (!round.result) {
       round.result = std::move(response);

@@ -5,12 +5,13 @@ import json
 
 import pytest
 
-from harness import disk_faults
+from harness import disk_faults, rack_restart
 from harness.commands import BINARY_PATH
 from harness.events import make_event
 from harness.operations import add_node_beside, run_operation
 from harness.releases import get_previous_binary
 from harness.single_shard import NODE_NAMES, merge_insert_parts
+from harness.upgrades import finalize_upgrade, replace_binary
 from harness.waiting import wait_until
 
 ORDER_COUNT = 50
@@ -156,3 +157,27 @@ def test_index_needs_a_finalized_upgrade(new_cluster):
     new_cluster.bring_up("--shards", 1, "--binary", get_previous_binary())
     new_cluster.run_command("local", "upgrade", "--binary", BINARY_PATH)
     assert "finalize" in new_cluster.run_command("index", "add", "a", expected_exit_code=1).stderr
+
+
+def test_directory_covers_the_history_only_after_a_rollback_is_impossible(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1, "--binary", get_previous_binary())
+    data = rack_restart.generate_parts(cluster, 300)
+
+    def assert_timelines():
+        for name, timeline in itertools.product(NODE_NAMES, data.timelines[0]):
+            api = cluster.get_api(name)
+            assert api.get_timeline(timeline[0]["shipment_id"])["events"] == timeline
+
+    for binary_path in (BINARY_PATH, get_previous_binary(), BINARY_PATH):
+        replace_binary(cluster, binary_path)
+        assert_timelines()
+        assert not list(cluster.directory.glob("*/data/indexes/*"))
+    finalize_upgrade(cluster)
+
+    def is_covered():
+        assert_timelines()
+        return cluster.run_json_command("index", "list")["indexes"][0]["indexed_percent"] == 100
+
+    wait_until(is_covered, "the build of the shipment directory")
+    assert_timelines()

@@ -131,4 +131,16 @@ foreach(mutation no_attach_overlap_check no_attach_head no_occupied_ranges)
     PASS_REGULAR_EXPRESSION "a duplicate event")
 endforeach()
 
+add_library(index_test_objects OBJECT recovery_tests/index_test.cpp
+  recovery_tests/operation_fixture.cpp recovery_tests/recovery_fixture.cpp)
+target_link_libraries(index_test_objects PUBLIC waybill_simulated_cluster GTest::gmock GTest::gtest_main)
+set_target_properties(index_test_objects PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+foreach(mutation unverified_index no_directory_reset)
+  add_executable(index_test_${mutation})
+  target_link_libraries(index_test_${mutation} PRIVATE mutation_${mutation} index_test_objects)
+  add_test(NAME simulator_detects_${mutation} COMMAND index_test_${mutation} --gtest_fail_fast)
+  set_tests_properties(simulator_detects_${mutation} PROPERTIES
+    PASS_REGULAR_EXPRESSION "a read lacks an acknowledged event")
+endforeach()
+
 add_subdirectory(mixed_version)

@@ -37,6 +37,7 @@ class QueryNode final : private SnapshotProvider, private WorkerPool {
   Duration slice_delay{};
   bool has_slow_disk = false;
   bool has_slow_reads = false;  // Fails the next request as the scheduler would.
+  Duration freshness_delay{};
   Status freshness_status;
 
  private:
@@ -45,6 +46,7 @@ class QueryNode final : private SnapshotProvider, private WorkerPool {
     if (std::exchange(has_slow_reads, false)) {
       co_return MakeRefusal(ErrorReason::kSlowReads, "the reads of the node's disk are slow");
     }
+    if (freshness_delay > 0s) co_await SleepFor(base_.clock, freshness_delay);
     CO_RETURN_IF_ERROR(freshness_status);
     co_return FindShardForRange(*topology_, hash_range).status();
   }
@@ -417,6 +419,19 @@ TEST_F(QueryRouterTest, LeavesTheReplicasWhoseDisksHang) {
   for (int round = 0; round < 20; ++round)
     EXPECT_EQ(ComputeAggregates(request).status(), OkStatus());
   EXPECT_THAT(TakeCounts(&QueryNode::slice_count), ElementsAre(20, 1, 1));
+}
+
+TEST_F(QueryRouterTest, ExportAvoidsAReplicaThatFailsSlowly) {
+  AddFilePart(10);
+  nodes_[1].freshness_delay = 700ms;
+  nodes_[1].freshness_status = absl::UnavailableError("no coordinator answers");
+  proto::ExportRequest request;
+  ToProto(HashRange(), request.mutable_hash_range());
+  for (int page_index = 0; page_index < 40; ++page_index) {
+    EXPECT_EQ(world_.RunTask(reader_.ReadShard(kExportMethod, {}, request, kScanPolicy)).status(),
+              OkStatus());
+  }
+  EXPECT_EQ(nodes_[1].request_count, 1);
 }
 
 TEST_F(QueryRouterTest, AvoidsAReplicaOnWhichAQueryHasTimedOut) {
