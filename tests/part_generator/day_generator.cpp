@@ -5,11 +5,13 @@
 #include <algorithm>
 #include <bit>
 #include <map>
+#include <set>
 
 #include "cli/bench/event_generator.h"
 #include "event/event_renderer.h"
 #include "part/part.h"
 #include "part/part_builder.h"
+#include "part/row_order.h"
 #include "process/system.h"
 #include "runtime/posix_file_system.h"
 #include "storage/layout.h"
@@ -59,6 +61,17 @@ std::string EncodeRows(const std::vector<std::string>& shipment_ids, int64_t day
   return rows;
 }
 
+void AppendBenchRow(const GeneratedEvent& event, std::string_view extra_fields, std::string& rows) {
+  RowFields fields{.shipment_id = event.texts.front(),
+                   .time_us = event.time_us,
+                   .presence_mask = uint16_t((extra_fields.empty() ? 0 : kExtraFieldsBit) |
+                                             (kExtraFieldsBit - 1)),
+                   .numbers = event.numbers,
+                   .extra_fields = extra_fields};
+  std::ranges::copy(std::span(event.texts).last(fields.strings.size()), fields.strings.begin());
+  AppendRow(fields, rows);
+}
+
 std::string EncodeBenchRows(const PartIdentity& identity, int64_t day, uint64_t row_count) {
   const BenchEventGenerator generator(
       {.seed = identity.id.serial,
@@ -68,15 +81,43 @@ std::string EncodeBenchRows(const PartIdentity& identity, int64_t day, uint64_t 
   for (uint64_t index = 0, row_index = 0; row_index < row_count; ++index) {
     generator.GenerateEvent(index, event);
     if (!identity.hash_range.Contains(HashShipmentId(event.texts.front()))) continue;
-    RowFields fields{.shipment_id = event.texts.front(),
-                     .time_us = day * kMicrosecondsPerDay +
-                                int64_t(row_index++ * (kMicrosecondsPerDay / row_count)),
-                     .presence_mask = kExtraFieldsBit - 1,
-                     .numbers = event.numbers};
-    std::ranges::copy(std::span(event.texts).last(fields.strings.size()), fields.strings.begin());
-    AppendRow(fields, rows);
+    event.time_us =
+        day * kMicrosecondsPerDay + int64_t(row_index++ * (kMicrosecondsPerDay / row_count));
+    AppendBenchRow(event, {}, rows);
   }
   return rows;
+}
+
+BenchEventGenerator MakeHistoryGenerator(const ShipmentHistory& history) {
+  constexpr uint64_t kShipmentDayCount = 7;
+  // The offset keeps the rounding of a day's first time within that day.
+  return BenchEventGenerator(
+      {.seed = 1,
+       .first_time_us = history.first_day * kMicrosecondsPerDay + 1,
+       .events_per_second = 1e6 * double(history.rows_per_day) / kMicrosecondsPerDay,
+       .live_shipment_count =
+           1 + kShipmentDayCount * history.rows_per_day / BenchEventGenerator::kEventsPerShipment});
+}
+
+void AppendHistoryRow(const BenchEventGenerator& generator, uint64_t index, GeneratedEvent& event,
+                      std::string& rows) {
+  // The factor has no divisor in common with the modulus, so no two shipments share a number.
+  const uint64_t order_number = generator.GetShipment(index) * 2'654'435'761 % 1'000'000'000'000;
+  generator.GenerateEvent(index, event);
+  AppendBenchRow(event, fmt::format(R"("order_number":"PO-{:012}")", order_number), rows);
+}
+
+// The coordinator only compares the insert's totals with those of the parts.
+PartInfo SummarizeParts(const DayPlan& plan, std::span<const PartInfo> parts) {
+  PartInfo insert = parts.front();
+  insert.id = plan.insert_identity.id;
+  insert.hash_range = plan.insert_identity.hash_range;
+  for (const PartInfo& part : parts.subspan(1)) {
+    insert.time_range.Include(part.time_range);
+    insert.row_count += part.row_count;
+    insert.row_digest += part.row_digest;
+  }
+  return insert;
 }
 
 std::vector<RowView> SortRows(std::string_view encoded_rows) {
@@ -105,8 +146,7 @@ Status WritePartFiles(const Part& part, const std::vector<std::string>& director
   return OkStatus();
 }
 
-std::string FormatTimeline(const std::string& shipment_id, int64_t day) {
-  const std::string rows = EncodeRows({shipment_id}, day);
+std::string FormatTimeline(std::string_view rows) {
   std::string json;
   for (const RowView row : SplitRows(rows)) {
     json += json.empty() ? '[' : ',';
@@ -136,8 +176,8 @@ StatusOr<GeneratedDay> GenerateDay(const DayPlan& plan) {
   }
   ASSIGN_OR_RETURN(const auto insert, BuildPart(plan.insert_identity, all_rows));
   generated.insert = insert->GetInfo();
-  generated.sample_timeline =
-      FormatTimeline(first_shipment_ids[uint64_t(plan.day) % first_shipment_ids.size()], plan.day);
+  generated.sample_timeline = FormatTimeline(
+      EncodeRows({first_shipment_ids[uint64_t(plan.day) % first_shipment_ids.size()]}, plan.day));
   return generated;
 }
 
@@ -155,15 +195,67 @@ StatusOr<GeneratedDay> GenerateLargeDay(const DayPlan& plan, uint64_t rows_per_p
     RETURN_IF_ERROR(WritePartFiles(*part, plan.part_directories));
     generated.parts.push_back(part->GetInfo());
   }
-  // The coordinator only compares the insert's totals with those of the parts.
-  generated.insert = generated.parts.front();
-  generated.insert.id = plan.insert_identity.id;
-  for (const PartInfo& part : std::span(generated.parts).subspan(1)) {
-    generated.insert.time_range.Include(part.time_range);
-    generated.insert.row_count += part.row_count;
-    generated.insert.row_digest += part.row_digest;
-  }
+  generated.insert = SummarizeParts(plan, generated.parts);
   return generated;
+}
+
+StatusOr<GeneratedDay> GenerateHistoryDay(const DayPlan& plan, const ShipmentHistory& history) {
+  constexpr uint64_t kMaxPartRowCount = 3'300'000;
+  constexpr double kBytesPerRow = 40;
+  const BenchEventGenerator generator = MakeHistoryGenerator(history);
+  const uint64_t first_index = (plan.day - history.first_day) * history.rows_per_day;
+  const uint64_t slice_count = std::bit_ceil(1 + history.rows_per_day / kMaxPartRowCount);
+  const auto day_row_count = double(history.rows_per_day);
+  GeneratedDay generated;
+  PartIdentity identity = plan.insert_identity;
+  identity.id.serial |= uint64_t(PartOrigin::kMerge);
+  GeneratedEvent event;
+  for (uint64_t slice_index = 0; slice_index < slice_count; ++slice_index) {
+    const uint64_t offset_mask = UINT64_MAX / slice_count;
+    const uint64_t first_hash = slice_index * (offset_mask + 1);
+    identity.id.serial += 2;  // The next sequence number.
+    identity.hash_range = {first_hash, first_hash | offset_mask};
+    std::string rows;
+    for (uint64_t index = first_index; index < first_index + history.rows_per_day; ++index) {
+      const std::string shipment_id = generator.FormatShipmentId(generator.GetShipment(index));
+      if (identity.hash_range.Contains(HashShipmentId(shipment_id))) {
+        AppendHistoryRow(generator, index, event, rows);
+      }
+    }
+    PartBuilder builder(identity,
+                        ChooseMergeEncoding(identity.format_version,
+                                            {day_row_count / double(slice_count), day_row_count,
+                                             kBytesPerRow * day_row_count, day_row_count}));
+    const bool has_clock_order = HasOrderRange(identity.format_version);
+    for (const RowView row : SortRows(rows)) {
+      builder.AddRow(row, {1, has_clock_order ? ComputeClockOrder(row.GetTime()) : 1});
+    }
+    builder.FinishPart();
+    ASSIGN_OR_RETURN(const auto part, Part::OpenFromMemory(std::move(builder.GetOutput())));
+    RETURN_IF_ERROR(WritePartFiles(*part, plan.part_directories));
+    generated.parts.push_back(part->GetInfo());
+  }
+  generated.insert = SummarizeParts(plan, generated.parts);
+  return generated;
+}
+
+std::vector<std::string> SampleTimelines(const ShipmentHistory& history, uint64_t sample_count) {
+  const BenchEventGenerator generator = MakeHistoryGenerator(history);
+  const uint64_t row_count = history.day_count * history.rows_per_day;
+  std::set<uint64_t> shipments;
+  for (uint64_t index = 0; index < sample_count; ++index) {
+    shipments.insert(generator.GetShipment(row_count * index / sample_count));
+  }
+  std::vector<std::string> timelines;
+  GeneratedEvent event;
+  for (const uint64_t shipment : shipments) {
+    std::string rows;
+    for (const uint64_t index : generator.ListEventIndexes(shipment)) {
+      if (index < row_count) AppendHistoryRow(generator, index, event, rows);
+    }
+    timelines.push_back(FormatTimeline(rows));
+  }
+  return timelines;
 }
 
 }  // namespace waybill

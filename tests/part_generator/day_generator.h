@@ -38,4 +38,16 @@ StatusOr<GeneratedDay> GenerateDay(const DayPlan& plan);
 // shard's range with rows_per_part events of `waybill bench`. It has no sample timeline.
 StatusOr<GeneratedDay> GenerateLargeDay(const DayPlan& plan, uint64_t rows_per_part);
 
+// Consecutive days whose shipments each have 12 events in a week, and a unique order_number.
+struct ShipmentHistory {
+  int64_t first_day = 0;
+  uint64_t day_count = 0;
+  uint64_t rows_per_day = 0;
+};
+
+// Writes one day of history as merges leave it: in hash slices of up to 128 MiB.
+StatusOr<GeneratedDay> GenerateHistoryDay(const DayPlan& plan, const ShipmentHistory& history);
+// Returns the events of up to sample_count evenly spaced shipments, each as a JSON array.
+std::vector<std::string> SampleTimelines(const ShipmentHistory& history, uint64_t sample_count);
+
 }  // namespace waybill

@@ -4,7 +4,7 @@
 // merge for each day.
 //
 // Prints, for each shard, its part and row counts and, for small parts, the timeline of one
-// shipment of each day.
+// shipment of each day. For a history, it prints a sample of the timelines.
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -27,6 +27,7 @@ using Json = nlohmann::json;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kRequestTimeout = 60s;
 constexpr size_t kMaxPartCount = 100'000;
+constexpr uint64_t kHistorySampleCount = 12'000;
 
 // Later days can have the late events of `waybill bench`.
 constexpr int64_t kMinLargeDayAge = 5;
@@ -36,7 +37,8 @@ using LargeDays = std::tuple<uint32_t, uint32_t, uint32_t>;
 
 struct HistoryShape {
   size_t small_part_count = 0;
-  std::vector<LargeDays> large_days;  // Newest first.
+  std::vector<LargeDays> large_days;      // Newest first.
+  std::pair<uint32_t, uint32_t> history;  // The number of days, and of rows in each.
 };
 
 std::vector<std::string> ListCoordinatorAddresses(const LocalCluster& cluster) {
@@ -206,7 +208,19 @@ class HistoryLoader {
       CO_RETURN_IF_ERROR(co_await CommitDay(shard, day, manifest));
       timelines.push_back(Json::parse(day.sample_timeline));
     }
-    for (auto& generation : StartLargeDays(plan, sender)) {
+    const ShipmentHistory history{today_ - shape_.history.first, shape_.history.first,
+                                  shape_.history.second};
+    auto generations = StartLargeDays(plan, sender);
+    if (history.day_count > 0) {
+      if (plan.insert_identity.hash_range != HashRange()) {
+        co_return absl::FailedPreconditionError("--history needs a cluster of one shard");
+      }
+      generations = StartHistoryDays(plan, sender, history);
+      for (const std::string& timeline : SampleTimelines(history, kHistorySampleCount)) {
+        timelines.push_back(Json::parse(timeline));
+      }
+    }
+    for (auto& generation : generations) {
       CO_ASSIGN_OR_RETURN(const GeneratedDay day, co_await generation);
       CO_RETURN_IF_ERROR(co_await CommitDay(shard, day, manifest));
     }
@@ -229,6 +243,19 @@ class HistoryLoader {
           return GenerateLargeDay(plan, row_count);
         }));
       }
+    }
+    return generations;
+  }
+
+  std::vector<Task<StatusOr<GeneratedDay>>> StartHistoryDays(DayPlan plan,
+                                                             const proto::Incarnation& sender,
+                                                             ShipmentHistory history) {
+    std::vector<Task<StatusOr<GeneratedDay>>> generations;
+    while (plan.day > history.first_day) {
+      AdvanceDay(plan, sender, kMaxPartsPerDay);
+      generations.push_back(RunOnWorker(runtime_.workers, Lane::kRead, [plan, history] {
+        return GenerateHistoryDay(plan, history);
+      }));
     }
     return generations;
   }
@@ -278,6 +305,10 @@ int main(int argument_count, char** arguments) try {
       .add_option("--large-days", shape.large_days,
                   "DAYS PARTS_PER_DAY ROWS_PER_PART, repeatable, from five days ago backwards")
       ->check(CLI::PositiveNumber);
+  shapes
+      .add_option("--history", shape.history,
+                  "DAYS ROWS_PER_DAY, up to yesterday, of shipments that live a week")
+      ->check(CLI::Range(1, 400'000'000));
   shapes.require_option(1);
   CLI11_PARSE(app, argument_count, arguments);
   const waybill::Status status = waybill::RunGenerator(directory, shape);
