@@ -96,7 +96,7 @@ waybill_add_mutation(no_log_suspicion coordinator log/log_confirmation.cpp
   "rounds_[shard.id()] = {.first_index = record_index};" "")
 waybill_add_mutation(no_rising_order replica write/commit_chain.cpp "previous_version + 1" "uint64_t{0}")
 waybill_add_mutation(no_order_lowering repair order_restorer.cpp
-  "if (hash_range.Contains(change.hash()))" "if (false)")
+  "co_await InsertRows(context_.runtime.clock, rows, write_rows_);" "OkStatus();")
 waybill_add_mutation(uncommitted_order repair quarantine_restore.cpp
   "id.GetOrigin() == PartOrigin::kMerge" "true")
 waybill_add_mutation(no_pending_check manifest pending_parts.cpp

@@ -26,9 +26,13 @@ survive splits and shard merges, so cursors do too.
   `feed_start_version`.
 - **An empty page is confirmed by a strong read.** Pages with changes use any replica that has the cursor's
   version, and cost the coordinators nothing.
-- **A `reorder` is a row, written before the order version is lowered.** A repeated restore finds nothing
-  to lower, so a row written afterwards could be lost in a crash. If the restore fails between the two,
-  the consumer is ahead of the cluster until the restore is repeated.
+- **A `reorder` row is the change, and not its announcement.** At first a restore wrote the row, and then lowered the
+  stored order version with a merge. A failure between the two commits left the consumer ahead of the timeline. One
+  commit for both would need a merge that also moves the head. Instead, the three scans of a part apply the row, as they
+  apply an erasure, so the feed and the reads change with one insert. That removed the list of changes in the request, the
+  merge's declared digest change, which its checker now computes, and the row's nonce: an event that is lost and sent
+  again gets the same order version from the same row. A restore still rewrites the parts afterwards, and a backup
+  before it starts, because both read stored order versions.
 - **A waiting request polls.** Replicas keep no state for a consumer. With many idle shards, a notification
   would be cheaper.
 

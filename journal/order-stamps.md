@@ -36,8 +36,8 @@ value, through splits, shard merges and `recover`. Every copy keeps the stamp, a
 - **Microseconds.** A tie takes one step. With milliseconds, three ties in each of 500 commits a second would put
   the stamps ever further ahead of the clock.
 - **Lowering is a separate step.** After a write with duplicates, `OrderRestorer` asks a replica for the rows that
-  are stored with a higher stamp. It collects up to 500,000 changes of 32 bytes, and a replica applies them with
-  merges of one input. The checker of such a merge gets the declared change of the stamp digest.
+  are stored with a higher stamp. It collects up to 500,000 changes, writes them as [`reorder` rows](change-feed.md),
+  and has a replica rewrite the parts with merges of one input.
 - **Failed attempts lower nothing.** An insert part that a node has quarantined may never have committed. Its
   retry may follow a tie that clients have already read before it. A merge output has only committed stamps.
 - **Older stamps.** Another cluster's log indexes move down by 2^54, below part format 1's 0. Subtracting, instead

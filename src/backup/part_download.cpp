@@ -44,7 +44,10 @@ Status DownloadedParts::FinishCopy(const BackupEntry& entry, const RestoreRules&
   RETURN_IF_ERROR(download_->AppendChunk(footer_bytes_));
   RETURN_IF_ERROR(download_->Finish());
   const PartInfo& info = footer_.description.info;
-  const VisiblePart copy{staging_.OpenPart(info), entry.entry.visible_range, {rules.erasures}};
+  // A reorder has an imported order version, so it applies only after the attach.
+  const VisiblePart copy{staging_.OpenPart(info),
+                         entry.entry.visible_range,
+                         {.set = rules.erasures, .should_reorder = false}};
   ASSIGN_OR_RETURN(source_row_count_,
                    copy.part->CountRows(copy.visible_range, {.first = entry.cutoff_us}));
   ErasedRows erased;

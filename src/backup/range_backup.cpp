@@ -10,6 +10,7 @@
 #include "backup/recorded_erasures.h"
 #include "manifest/pending_parts.h"
 #include "manifest/verification_schedule.h"
+#include "repair/stored_order.h"
 #include "replica/merge/merge_planner.h"
 
 namespace waybill {
@@ -39,6 +40,8 @@ class RangeBackup {
     proto::ReadOptions options;
     options.set_consistency(proto::CONSISTENCY_STRONG);
     CO_RETURN_IF_ERROR(co_await context_.replicas.WaitUntilFresh(hash_range_, options));
+    // A restore reads no reorder row, so the copied parts must have the order versions.
+    CO_RETURN_IF_ERROR(co_await ApplyAllReorders(context_.replicas, hash_range_));
     CO_ASSIGN_OR_RETURN(const ShardState* const state, FindState());
     had_pending_parts_ = !state->GetManifest().GetPendingParts().empty();
     start_version_ = state->GetVersion();

@@ -56,7 +56,7 @@ std::vector<Status> VisitRecordedErasures(const BackupDirectory& directory, Hash
   return errors;
 }
 
-// Omits the rows of kind kReorder, which concern only the feed of their own cluster.
+// Omits the rows of kind kReorder, which the backup has applied to its parts.
 Status VisitPartErasures(const BackupDirectory& directory, const ManifestEntry& entry,
                          HashRange hash_range, ErasureVisitor visitor) {
   if (!HasErasureRows(entry.part)) return OkStatus();

@@ -12,7 +12,6 @@ namespace {
 // Indexes into kStringFieldNames. Part format 2 stores the digest as two integers.
 constexpr size_t kDigestField = 0;
 constexpr size_t kKindField = 1;
-constexpr size_t kNonceField = 2;
 constexpr size_t kNumbersField = 7;
 constexpr std::array<std::string_view, 3> kKindNames = {"erase", "retract", "reorder"};
 constexpr size_t kHexWordSize = 16;
@@ -35,7 +34,7 @@ std::string FormatEventDigest(Fingerprint digest) {
   return fmt::format("{:016x}{:016x}", digest.high, digest.low);
 }
 
-void AppendErasureRow(const Erasure& erasure, std::string& rows, uint64_t nonce) {
+void AppendErasureRow(const Erasure& erasure, std::string& rows) {
   const std::string digest = FormatEventDigest(erasure.event_digest);
   const std::string numbers = fmt::format("{} {} {} ", erasure.time_range.first,
                                           erasure.time_range.last, erasure.order_version);
@@ -47,8 +46,6 @@ void AppendErasureRow(const Erasure& erasure, std::string& rows, uint64_t nonce)
   set_field(kDigestField, digest);
   set_field(kKindField, GetErasureKindName(erasure.kind));
   set_field(kNumbersField, numbers);
-  const std::string nonce_text = fmt::to_string(nonce);
-  if (nonce != 0) set_field(kNonceField, nonce_text);
   AppendRow(fields, rows);
 }
 

@@ -23,8 +23,7 @@ struct Erasure {
   enum class Kind : uint8_t {
     kErase,    // Covers the shipment's events within time_range.
     kRetract,  // Covers the event with event_digest.
-    // Covers nothing. It tells the change feed that a restore has lowered an order version.
-    kReorder,
+    kReorder,  // Covers nothing. It lowers the order version of the event with event_digest.
   };
 
   static Erasure MakeRetraction(RowView event) {
@@ -49,8 +48,8 @@ std::string_view GetErasureKindName(Erasure::Kind kind);
 // 32 hexadecimal digits.
 std::string FormatEventDigest(Fingerprint digest);
 
-// Equal erasures have equal rows, unless nonce differs.
-void AppendErasureRow(const Erasure& erasure, std::string& rows, uint64_t nonce = 0);
+// Equal erasures have equal rows.
+void AppendErasureRow(const Erasure& erasure, std::string& rows);
 // Returns a retraction for each of the concatenated event_rows, in their order.
 std::string MakeRetractionRows(std::string_view event_rows);
 // Returns nothing for any other row. The result borrows from row.

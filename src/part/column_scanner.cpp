@@ -149,7 +149,7 @@ class BlockScanner final : public ColumnScanner {
       return false;
     }
     if (MayHaveErasedRows(bounds)) return true;
-    if (ranges_.selects_erased_rows) return false;
+    if (ranges_.selects_affected_rows) return false;
     return !HasAllHashes(bounds.hash_range) || !ranges_.time_range.Contains(bounds.time_range) ||
            !visitor.TryAddBounds(bounds.time_range, bounds.row_count);
   }
@@ -198,10 +198,15 @@ class BlockScanner final : public ColumnScanner {
     BlockColumns& columns = *reader_->columns;
     RETURN_IF_ERROR(columns.OpenBlock(loader, block.bounds, dictionary));
     SelectRows(block.bounds, columns, reader_->rows);
-    if (MayHaveErasedRows(block.bounds)) {
-      FilterErasedRows(ranges_.erasures, ranges_.selects_erased_rows, columns, reader_->rows);
+    ReorderedBatch reordered_columns(columns, ranges_.erasures);
+    ColumnBatch* batch = &columns;
+    if (ranges_.selects_affected_rows) {
+      KeepAffectedRows(ranges_.erasures, columns, reader_->rows);
+    } else if (MayHaveErasedRows(block.bounds)) {
+      RemoveErasedRows(ranges_.erasures, columns, reader_->rows);
+      batch = &reordered_columns;
     }
-    if (!reader_->rows.empty()) visitor.AddBatch(columns, reader_->rows);
+    if (!reader_->rows.empty()) visitor.AddBatch(*batch, reader_->rows);
     return columns.GetStatus();
   }
 

@@ -15,8 +15,9 @@ struct ScanRanges {
   TimeRange time_range;
   // Unless it is empty, only rows with these shipment hashes are selected. It is sorted.
   std::span<const uint64_t> hashes;
-  PartErasures erasures;             // The rows that they cover are not selected,
-  bool selects_erased_rows = false;  // or only those are.
+  PartErasures erasures;
+  // If set, the scan selects the rows that erasures may affect, instead of applying them.
+  bool selects_affected_rows = false;
   // A block that is not in the page cache is read without entering it.
   bool should_bypass_page_cache = false;
 };

@@ -34,30 +34,25 @@ StatusOr<std::shared_ptr<const ErasureRun>> ReadErasureRun(const Part& part) {
   return builder.FinishRun();
 }
 
-void FilterErasedRows(const PartErasures& erasures, bool is_erased, ColumnBatch& batch,
-                      RowSelection& rows) {
-  // Two columns exclude most rows, and only the others are built.
-  RowSelection erased_rows = rows;
-  KeepRows(erased_rows,
-           [&, times = batch.ReadTimes(), ids = batch.ReadShipmentIds()](size_t row_index) {
-             const uint64_t hash = HashShipmentId(ids.GetValue(row_index));
-             return erasures.MayCover({hash, hash}, {times[row_index], times[row_index]});
-           });
-  if (!erased_rows.empty()) {
-    const RowSelection candidates = std::exchange(erased_rows, {});
-    auto next_index = candidates.begin();
-    batch.VisitRows(candidates, [&](RowView row) {
-      if (erasures.CoversRow(row)) erased_rows.push_back(*next_index);
-      ++next_index;
-    });
-  }
-  if (is_erased) {
-    rows = std::move(erased_rows);
-  } else if (!erased_rows.empty()) {
-    KeepRows(rows, [&](uint16_t row_index) {
-      return !std::ranges::binary_search(erased_rows, row_index);
-    });
-  }
+void KeepAffectedRows(const PartErasures& erasures, ColumnBatch& batch, RowSelection& rows) {
+  KeepRows(rows, [&, times = batch.ReadTimes(), ids = batch.ReadShipmentIds()](size_t row_index) {
+    const uint64_t hash = HashShipmentId(ids.GetValue(row_index));
+    return erasures.MayCover({hash, hash}, {times[row_index], times[row_index]});
+  });
+}
+
+void RemoveErasedRows(const PartErasures& erasures, ColumnBatch& batch, RowSelection& rows) {
+  RowSelection candidates = rows;
+  KeepAffectedRows(erasures, batch, candidates);
+  if (candidates.empty()) return;
+  RowSelection erased_rows;
+  auto next_index = candidates.begin();
+  batch.VisitRows(candidates, [&](RowView row) {
+    if (erasures.CoversRow(row)) erased_rows.push_back(*next_index);
+    ++next_index;
+  });
+  KeepRows(rows,
+           [&](uint16_t row_index) { return !std::ranges::binary_search(erased_rows, row_index); });
 }
 
 StatusOr<ErasedRows> SummarizeErasedRows(const VisiblePart& part, int64_t cutoff_us) {
@@ -66,11 +61,16 @@ StatusOr<ErasedRows> SummarizeErasedRows(const VisiblePart& part, int64_t cutoff
   const ScanRanges ranges{.hash_range = part.visible_range,
                           .time_range = {.first = cutoff_us},
                           .erasures = part.erasures,
-                          .selects_erased_rows = true};
+                          .selects_affected_rows = true};
   RETURN_IF_ERROR(VisitRows(*part.part, ranges, [&](const StampedRow& row) {
     const uint64_t digest = row.ComputeDigest();
-    erased.summary += {1, digest};
-    erased.stamp_digest += row.stamp.ComputeDigest(digest);
+    if (part.erasures.CoversRow(row)) {
+      erased.summary += {1, digest};
+      erased.stamp_digest += row.stamp.ComputeDigest(digest);
+    } else if (const RowStamp stamp = part.erasures.ReorderRow(row).stamp; stamp != row.stamp) {
+      ++erased.reordered_count;
+      erased.stamp_digest += row.stamp.ComputeDigest(digest) - stamp.ComputeDigest(digest);
+    }
   }));
   return erased;
 }

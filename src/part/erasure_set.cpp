@@ -20,11 +20,13 @@ void ErasureRun::Builder::AddRow(const StampedRow& row) {
   const std::optional<Erasure> erasure = ParseErasureRow(row);
   if (!erasure) return;
   run_->min_last_time_us_ = std::min(run_->min_last_time_us_, erasure->time_range.last);
-  // A reorder keeps the zero key. It covers no row, but ListRetractions shows it to a cursor.
-  Fingerprint key;
-  if (erasure->kind == Erasure::Kind::kRetract) key = erasure->event_digest;
-  if (erasure->kind == Erasure::Kind::kErase) key = ComputeFingerprint(erasure->shipment_id);
-  run_->entries_.push_back({row.GetHash(), erasure->time_range, key, row.stamp.commit_version});
+  Entry entry{row.GetHash(), erasure->time_range, erasure->event_digest, row.stamp.commit_version};
+  if (erasure->kind == Erasure::Kind::kErase) entry.key = ComputeFingerprint(erasure->shipment_id);
+  if (erasure->kind == Erasure::Kind::kReorder) {
+    entry.order_version = std::min(erasure->order_version, Entry::kNoReorder - 1);
+    run_->reorder_version_ = std::max(run_->reorder_version_, entry.commit_version);
+  }
+  run_->entries_.push_back(entry);
   run_->time_range_.Include(erasure->time_range);
   run_->commit_versions_.Include(row.stamp.commit_version);
 }
@@ -43,6 +45,7 @@ std::shared_ptr<const ErasureRun> ErasureRun::Builder::FinishRun() {
 ErasureSet::ErasureSet(const ErasureSet& left, const ErasureSet& right)
     : runs_(left.runs_),
       version_(std::max(left.version_, right.version_)),
+      reorder_version_(std::max(left.reorder_version_, right.reorder_version_)),
       min_last_time_us_(std::min(left.min_last_time_us_, right.min_last_time_us_)) {
   runs_.insert(runs_.end(), right.runs_.begin(), right.runs_.end());
 }
@@ -52,6 +55,7 @@ ErasureSet::ErasureSet(std::vector<std::shared_ptr<const ErasureRun>> runs) {
     min_last_time_us_ = std::min(min_last_time_us_, run->min_last_time_us_);
     if (run->entries_.empty()) continue;
     version_ = std::max(version_, run->commit_versions_.last);
+    reorder_version_ = std::max(reorder_version_, run->reorder_version_);
     runs_.push_back({run->time_range_, run->commit_versions_, std::move(run)});
   }
 }
@@ -86,9 +90,22 @@ bool ErasureSet::CoversRow(RowView row, VersionRange versions) const {
     time_us = erasure->time_range.first;
   }
   return FindEntry(row.GetHash(), time_us, versions, [&](const ErasureRun::Entry& entry) {
+    if (entry.IsReorder()) return false;
     if (!event_digest) event_digest = row.ComputeTieBreaker();
     return entry.key == *event_digest || entry.key == ComputeFingerprint(row.GetShipmentId());
   });
+}
+
+uint64_t ErasureSet::ComputeOrderVersion(const StampedRow& row, VersionRange versions) const {
+  auto order_version = int64_t(row.stamp.order_version);
+  std::optional<Fingerprint> event_digest;
+  FindEntry(row.GetHash(), row.GetTime(), versions, [&](const ErasureRun::Entry& entry) {
+    if (entry.order_version >= order_version) return false;
+    if (!event_digest) event_digest = row.ComputeTieBreaker();
+    if (entry.key == *event_digest) order_version = entry.order_version;
+    return false;
+  });
+  return uint64_t(order_version);
 }
 
 bool ErasureSet::MayCover(HashRange hash_range, TimeRange time_range, VersionRange versions) const {
@@ -116,7 +133,9 @@ std::vector<Fingerprint> ErasureSet::ListRetractions(std::string_view shipment_i
                                                      int64_t time_us) const {
   std::vector<Fingerprint> digests;
   FindEntry(HashShipmentId(shipment_id), time_us, {}, [&](const ErasureRun::Entry& entry) {
-    if (entry.key != ComputeFingerprint(shipment_id)) digests.push_back(entry.key);
+    if (entry.key == ComputeFingerprint(shipment_id)) return false;
+    // A reorder shows as the zero digest.
+    digests.push_back(entry.IsReorder() ? Fingerprint() : entry.key);
     return false;
   });
   // The runs of a merge's inputs remain until its output is loaded.

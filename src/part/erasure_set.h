@@ -19,14 +19,19 @@ inline constexpr int64_t kErasureExpiryDelayUs = 7 * kMicrosecondsPerDay;
 
 inline bool HasErasureRows(const PartInfo& part) { return part.time_range.Contains(kErasureTime); }
 
-// The erasures of one part, in 50 bytes each.
+// The erasures of one part, in 58 bytes each.
 class ErasureRun {
  public:
   struct Entry {
+    static constexpr int64_t kNoReorder = INT64_MAX;
+
+    bool IsReorder() const { return order_version != kNoReorder; }
+
     uint64_t hash = 0;
     TimeRange time_range;
-    Fingerprint key;  // Of the retracted row, or else of the shipment_id, whose hash may be shared.
+    Fingerprint key;  // Of the event's row, or else of the shipment_id, whose hash may be shared.
     uint64_t commit_version = 0;
+    int64_t order_version = kNoReorder;
   };
 
   class Builder {
@@ -47,7 +52,8 @@ class ErasureRun {
   // The hulls over entries_.
   TimeRange time_range_ = TimeRange::MakeEmpty();
   VersionRange commit_versions_ = VersionRange::MakeEmpty();
-  int64_t min_last_time_us_ = TimeRange().last;  // Also of the kReorder rows.
+  int64_t min_last_time_us_ = TimeRange().last;
+  uint64_t reorder_version_ = 0;
 };
 
 // Each versions parameter selects the erasures by their commit versions.
@@ -59,12 +65,16 @@ class ErasureSet {
 
   // The highest commit version, or 0.
   uint64_t GetVersion() const { return version_; }
+  // The highest commit version of a kReorder row, or 0.
+  uint64_t GetReorderVersion() const { return reorder_version_; }
   // The earliest time at which an erasure ends.
   int64_t GetMinLastTime() const { return min_last_time_us_; }
 
   // A kReorder row counts as its event. No other row of an erasure is covered.
   bool CoversRow(RowView row, VersionRange versions = {}) const;
-  // Returns false only if no event within both ranges is covered.
+  // The lowest of row's own order version and those of the kReorder rows that name it.
+  uint64_t ComputeOrderVersion(const StampedRow& row, VersionRange versions = {}) const;
+  // Returns false only if no event within both ranges is covered or reordered.
   bool MayCover(HashRange hash_range, TimeRange time_range, VersionRange versions = {}) const;
   // The tie breakers of the retracted events with hash and time_us.
   std::vector<Fingerprint> ListRetractions(std::string_view shipment_id, int64_t time_us) const;
@@ -83,6 +93,7 @@ class ErasureSet {
 
   std::vector<RunBounds> runs_;
   uint64_t version_ = 0;
+  uint64_t reorder_version_ = 0;
   int64_t min_last_time_us_ = TimeRange().last;
 };
 
@@ -91,10 +102,19 @@ struct PartErasures {
   std::shared_ptr<const ErasureSet> set;  // Null if the shard has none.
   VersionRange versions;          // The earlier ones were applied when the part was written.
   int64_t cutoff_us = kNoCutoff;  // Of a merge, which also drops the expired erasures.
+  bool should_reorder = true;
 
-  // False if no row is covered.
+  // False if no row is covered or reordered.
   explicit operator bool() const {
     return set != nullptr && (set->GetVersion() >= versions.first || HasExpiredErasures());
+  }
+  bool HasReorders() const {
+    return should_reorder && set != nullptr && set->GetReorderVersion() >= versions.first;
+  }
+  // Returns row with the order version that a reader must see.
+  StampedRow ReorderRow(const StampedRow& row) const {
+    if (!HasReorders()) return row;
+    return {row, {row.stamp.commit_version, set->ComputeOrderVersion(row, versions)}};
   }
   // Both need a set.
   bool CoversRow(RowView row) const;

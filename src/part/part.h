@@ -122,8 +122,7 @@ class Part {
 struct VisiblePart {
   std::shared_ptr<const Part> part;
   HashRange visible_range;
-  // ScanParts and ScanShipment skip the rows that they cover. So does a ColumnScanner that has
-  // them.
+  // ScanParts and ScanShipment apply them. So does a ColumnScanner that has them.
   PartErasures erasures;
 
   // As Part::ScanShipment, for the rows that are visible and not erased.

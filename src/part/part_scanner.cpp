@@ -48,8 +48,11 @@ class PartScanner {
         const StampedRow& row = input.rows.front();
         // With hundreds of inputs, a block has left the cache before its next row is due.
         if (input.rows.size() > 2) PrefetchRow(input.rows[2]);
-        const bool is_erased = input.erasures != nullptr && input.erasures->CoversRow(row);
-        if (!is_erased && !visitor(row)) return OkStatus();
+        const PartErasures* const erasures = input.erasures;
+        const bool should_continue =
+            erasures == nullptr ? visitor(row)
+                                : erasures->CoversRow(row) || visitor(erasures->ReorderRow(row));
+        if (!should_continue) return OkStatus();
         input.rows = input.rows.subspan(1);
         if (!input.rows.empty()) continue;
       }

@@ -134,8 +134,9 @@ Status VisiblePart::ScanShipment(const ShipmentScan& scan, ReadMode mode,
                                  RowVisitor visitor) const {
   if (!visible_range.Contains(scan.hash)) return OkStatus();
   if (!erasures) return part->ScanShipment(scan, mode, visitor);
-  return part->ScanShipment(
-      scan, mode, [&](const StampedRow& row) { return erasures.CoversRow(row) || visitor(row); });
+  return part->ScanShipment(scan, mode, [&](const StampedRow& row) {
+    return erasures.CoversRow(row) || visitor(erasures.ReorderRow(row));
+  });
 }
 
 }  // namespace waybill

@@ -14,7 +14,7 @@
 namespace waybill {
 namespace {
 
-// They fit in one frame, and a part of the largest size is rewritten about ten times.
+// A part of the largest size is rewritten about ten times.
 constexpr size_t kMaxChangeCount = 500'000;
 constexpr Duration kCompareTimeout = 30s;
 constexpr Duration kRewriteTimeout = 5min;
@@ -34,10 +34,8 @@ std::optional<uint64_t> ImportIntoEpochZero(uint64_t version) {
   return 15 * kRestoreStep + (epoch << kIndexBitCount) + index;
 }
 
-// nonce keeps a row from being a duplicate of the one that an earlier restore has written, after
-// which its event was lost and sent again.
 ReinsertedRows MakeReorderRows(std::span<const RowView> rows,
-                               const proto::CompareOrderResponse& response, uint64_t nonce) {
+                               const proto::CompareOrderResponse& response) {
   absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint64_t> order_versions;
   for (const proto::OrderChange& change : response.changes()) {
     order_versions[{change.hash(), change.row_digest()}] = change.order_version();
@@ -49,7 +47,7 @@ ReinsertedRows MakeReorderRows(std::span<const RowView> rows,
     Erasure reorder = Erasure::MakeRetraction(row);
     reorder.kind = Erasure::Kind::kReorder;
     reorder.order_version = int64_t(found->second);
-    AppendErasureRow(reorder, result.bytes, nonce);
+    AppendErasureRow(reorder, result.bytes);
     result.order_versions.push_back(kFirstClockOrder);
   }
   return result;
@@ -129,7 +127,7 @@ Task<Status> OrderRestorer::CollectChanges(RowOrigin origin, ReinsertedRows rows
   }
   CO_RETURN_IF_ERROR(refusal_);
   CO_RETURN_IF_ERROR(status);
-  if (changes_.size() < kMaxChangeCount) co_return OkStatus();
+  if (changed_hashes_.size() < kMaxChangeCount) co_return OkStatus();
   co_return co_await CommitChanges();
 }
 
@@ -150,9 +148,9 @@ Task<Status> OrderRestorer::RequestComparison(RowOrigin origin, const Reinserted
       co_await CallWithReconnect(context_.runtime.clock, context_.rpc, kCompareOrderMethod, node,
                                  request, kCompareTimeout));
   if (context_.topology->HasFeature(kOrderStampFeature)) {
-    changes_.insert(changes_.end(), response.changes().begin(), response.changes().end());
+    for (const auto& change : response.changes()) changed_hashes_.push_back(change.hash());
     if (!response.changes().empty()) {
-      reorder_batches_.push_back(MakeReorderRows(views, response, context_.runtime.random()));
+      reorder_batches_.push_back(MakeReorderRows(views, response));
     }
   } else if (!response.changes().empty() ||
              // Version 4 imports such a row below the stored one.
@@ -163,7 +161,6 @@ Task<Status> OrderRestorer::RequestComparison(RowOrigin origin, const Reinserted
 }
 
 Task<Status> OrderRestorer::CommitChanges() {
-  // First, because a repeated restore finds no change that has been made.
   while (!reorder_batches_.empty()) {
     ReinsertedRows rows = std::move(reorder_batches_.front());
     reorder_batches_.pop_front();
@@ -174,26 +171,18 @@ Task<Status> OrderRestorer::CommitChanges() {
     }
     on_progress_();
   }
-  const std::vector<proto::OrderChange> changes = std::exchange(changes_, {});
-  std::vector<uint64_t> hashes;
-  hashes.reserve(changes.size());
-  for (const proto::OrderChange& change : changes) hashes.push_back(change.hash());
-  const auto send_request = [&](HashRange hash_range, const proto::Process& node) {
-    return RequestChanges(changes, hash_range, node);
-  };
-  const Status status = co_await CallShards(std::move(hashes), send_request);
+  // Later restores and backups read the stored order versions.
+  const std::vector<uint64_t> hashes = std::exchange(changed_hashes_, {});
+  const Status status =
+      co_await CallShards(hashes, std::bind_front(&OrderRestorer::RequestRewrite, this));
   if (status.ok()) co_return refusal_;
-  changes_.insert(changes_.end(), changes.begin(), changes.end());
+  changed_hashes_.insert(changed_hashes_.end(), hashes.begin(), hashes.end());
   co_return status;
 }
 
-Task<Status> OrderRestorer::RequestChanges(const std::vector<proto::OrderChange>& changes,
-                                           HashRange hash_range, const proto::Process& node) {
+Task<Status> OrderRestorer::RequestRewrite(HashRange hash_range, const proto::Process& node) {
   proto::LowerOrderRequest request;
   ToProto(hash_range, request.mutable_hash_range());
-  for (const proto::OrderChange& change : changes) {
-    if (hash_range.Contains(change.hash())) *request.add_changes() = change;
-  }
   while (true) {
     CO_ASSIGN_OR_RETURN(
         const proto::LowerOrderResponse response,

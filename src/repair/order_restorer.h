@@ -35,7 +35,7 @@ uint64_t FindLastOrderVersion(const proto::Topology& topology, uint64_t epoch);
 // quarantine. A row that was lost and sent again so returns to its position.
 class OrderRestorer {
  public:
-  // write_rows inserts the rows that announce the changes in the change feed.
+  // write_rows inserts the kReorder rows, which change the order for reads and the feed at once.
   OrderRestorer(
       NodeContext& context, RowWriter write_rows, std::function<void()> on_progress = [] {})
       : context_(context),
@@ -51,7 +51,7 @@ class OrderRestorer {
   // must not move the rows of its retry. So only the rows that a client has sent again after a
   // recovery move: to where that recovery would have put them, if it had found the part.
   Task<Status> CompareUndecidedRows(PartId part_id, ReinsertedRows rows);
-  bool HasChanges() const { return !changes_.empty(); }
+  bool HasChanges() const { return !changed_hashes_.empty(); }
   // Each call rewrites the affected parts, so it should be rare. A failure keeps the changes. It
   // also fails if a comparison has needed cluster version 4.
   Task<Status> CommitChanges();
@@ -69,14 +69,13 @@ class OrderRestorer {
   Task<Status> RequestComparison(RowOrigin origin, const ReinsertedRows& rows,
                                  std::optional<uint64_t> max_kept_version, HashRange hash_range,
                                  const proto::Process& node);
-  Task<Status> RequestChanges(const std::vector<proto::OrderChange>& changes, HashRange hash_range,
-                              const proto::Process& node);
+  Task<Status> RequestRewrite(HashRange hash_range, const proto::Process& node);
 
   NodeContext& context_;
   RowWriter write_rows_;
   std::function<void()> on_progress_;
-  std::vector<proto::OrderChange> changes_;
-  std::deque<ReinsertedRows> reorder_batches_;  // For changes_, until they have been written.
+  std::deque<ReinsertedRows> reorder_batches_;  // Until they have been written.
+  std::vector<uint64_t> changed_hashes_;        // Of those rows, until their parts are rewritten.
   Status refusal_;                              // From MakeFinalizeError.
 };
 

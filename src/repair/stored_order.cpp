@@ -4,7 +4,6 @@
 #include <utility>
 #include <vector>
 
-#include "part/order_changes.h"
 #include "part/row_order.h"
 #include "repair/forked_ties.h"
 #include "replica/write/row_batch.h"
@@ -163,27 +162,20 @@ Task<StatusOr<proto::ListTiesResponse>> ListStoredTies(const NodeContext& contex
 Task<StatusOr<proto::LowerOrderResponse>> LowerStoredOrder(const NodeContext& context,
                                                            ReplicaSet& replicas,
                                                            proto::LowerOrderRequest request) {
-  const HashRange hash_range = FromProto(request.hash_range());
-  auto sort_changes = [request = std::move(request)] {
-    std::vector<OrderChange> changes;
-    for (const proto::OrderChange& change : request.changes()) {
-      changes.push_back(
-          {change.hash(), change.time_us(), change.row_digest(), change.order_version()});
-    }
-    return std::make_shared<const OrderChanges>(std::move(changes));
-  };
-  auto changes =
-      co_await RunOnWorker(context.runtime.workers, Lane::kBackground, std::move(sort_changes));
-  CO_ASSIGN_OR_RETURN(const auto replica,
-                      co_await FindCurrentReplica(context, replicas, hash_range));
-  if (!context.topology->HasFeature(kOrderStampFeature)) {
-    co_return absl::UnavailableError("the node has not learned of the finalize yet");
-  }
-  CO_ASSIGN_OR_RETURN(const bool is_finished,
-                      co_await replica->GetMerger().LowerOrder(std::move(changes)));
+  CO_ASSIGN_OR_RETURN(const auto replica, co_await FindCurrentReplica(
+                                              context, replicas, FromProto(request.hash_range())));
+  CO_ASSIGN_OR_RETURN(const bool is_finished, co_await replica->GetMerger().ApplyReorders());
   proto::LowerOrderResponse response;
   response.set_is_finished(is_finished);
   co_return response;
+}
+
+Task<Status> ApplyAllReorders(ReplicaSet& replicas, HashRange hash_range) {
+  for (bool is_finished = false; !is_finished;) {
+    CO_ASSIGN_OR_RETURN(const auto replica, replicas.FindReplica(hash_range));
+    CO_ASSIGN_OR_RETURN(is_finished, co_await replica->GetMerger().ApplyReorders());
+  }
+  co_return OkStatus();
 }
 
 }  // namespace waybill

@@ -18,4 +18,7 @@ Task<StatusOr<proto::LowerOrderResponse>> LowerStoredOrder(const NodeContext& co
                                                            ReplicaSet& replicas,
                                                            proto::LowerOrderRequest request);
 
+// Repeats Merger::ApplyReorders on the replica of hash_range until it has finished.
+Task<Status> ApplyAllReorders(ReplicaSet& replicas, HashRange hash_range);
+
 }  // namespace waybill

@@ -24,7 +24,7 @@ bool FuzzErasureRow(std::string_view input) {
 
 std::vector<std::string> MakeErasureRowSeeds() {
   std::string row;
-  AppendErasureRow({.shipment_id = "S1", .time_range = {.last = 7}}, row, /*nonce=*/1);
+  AppendErasureRow({.shipment_id = "S1", .time_range = {.last = 7}}, row);
   return {row, MakeRetractionRows(MakeSampleRows(1))};
 }
 

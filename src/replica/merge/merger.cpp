@@ -59,7 +59,7 @@ Status CheckStamps(std::span<const VisiblePart> inputs, std::span<const VisibleP
   return absl::FailedPreconditionError("the outputs do not have the row versions of the inputs");
 }
 
-// Clears the erasures of each input of which they cover no row, so that its merge costs no more.
+// Clears the erasures of each input of which they affect no row, so that its merge costs no more.
 StatusOr<ErasedRows> SumErasedRows(std::span<VisiblePart> inputs, int64_t cutoff_us,
                                    PartId& failed_part) {
   ErasedRows sum;
@@ -69,7 +69,7 @@ StatusOr<ErasedRows> SumErasedRows(std::span<VisiblePart> inputs, int64_t cutoff
       failed_part = input.part->GetInfo().id;
       return erased.status();
     }
-    if (erased->summary.row_count == 0) input.erasures = {};
+    if (erased->IsEmpty()) input.erasures = {};
     sum.summary += erased->summary;
     sum.stamp_digest += erased->stamp_digest;
   }
@@ -183,8 +183,7 @@ Task<> Merger::RunMerges(MergeClass merge_class) {
   }
 }
 
-Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs,
-                              std::shared_ptr<const OrderChanges> changes) {
+Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs) {
   const ShardState::WorkGuard guard = state_.BeginWork();
   // A merge only compresses better, so the inputs' size bounds the outputs'.
   CO_ASSIGN_OR_RETURN(auto reservation,
@@ -203,8 +202,7 @@ Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs
   std::optional<TaskScope> monitor;
   monitor.emplace().Spawn(MonitorProgress(merge));
   const TimePoint start_time = context_.GetTime();
-  Status status =
-      co_await WriteOutputs(merge_class, std::move(pinned_inputs), std::move(changes), merge);
+  Status status = co_await WriteOutputs(merge_class, std::move(pinned_inputs), merge);
   const Duration write_time = context_.GetTime() - start_time;
   reservation.reset();
   if (status.ok()) {
@@ -223,7 +221,7 @@ Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs
 }
 
 Task<Status> Merger::WriteOutputs(MergeClass merge_class, std::vector<VisiblePart> inputs,
-                                  std::shared_ptr<const OrderChanges> changes, Merge& merge) {
+                                  Merge& merge) {
   const MergePolicy& policy = context_.options.merge;
   // Insert merges run every second, and a file for each late day would multiply their syncs.
   MergeOptions options{.cluster_id = context_.topology->GetClusterId(),
@@ -233,38 +231,28 @@ Task<Status> Merger::WriteOutputs(MergeClass merge_class, std::vector<VisiblePar
                                                 ? std::numeric_limits<uint64_t>::max()
                                                 : policy.min_day_row_count,
                        .cutoff_us = merge.cutoff_us};
-  auto [outputs, failed_part, digest_change, erased_rows] = co_await RunOnWorker(
+  auto [outputs, failed_part, erased_rows] = co_await RunOnWorker(
       context_.runtime.workers,
       SelectLane(merge_class == MergeClass::kInsert, state_.GetIndex(), context_.options),
-      [inputs = std::move(inputs), changes = std::move(changes), options,
-       staging = context_.store.GetStagingArea(), part_ids = context_.part_ids]() mutable {
+      [inputs = std::move(inputs), options, staging = context_.store.GetStagingArea(),
+       part_ids = context_.part_ids]() mutable {
         std::vector<PartId> created_ids;
         options.create_output = [&]() -> StatusOr<MergeOutputFile> {
           const PartId id = created_ids.emplace_back(part_ids.GenerateId(PartOrigin::kMerge));
           ASSIGN_OR_RETURN(auto file, staging.CreateFile(id));
           return MergeOutputFile{id, std::move(file)};
         };
-        uint64_t change_sum = 0;
-        if (changes) {
-          options.compute_stamp = [&](const StampedRow& row) {
-            const RowStamp stamp = changes->ComputeStamp(row);
-            const uint64_t digest = row.ComputeDigest();
-            change_sum += stamp.ComputeDigest(digest) - row.stamp.ComputeDigest(digest);
-            return stamp;
-          };
-        }
         PartId unreadable_input;
         const auto erased = SumErasedRows(inputs, options.cutoff_us, unreadable_input);
         auto result = erased.ok() ? MergeParts(inputs, options, unreadable_input) : erased.status();
         if (!result.ok()) {
           for (const PartId id : created_ids) staging.DiscardFile(id);
         }
-        return std::tuple(std::move(result), unreadable_input, change_sum,
+        return std::tuple(std::move(result), unreadable_input,
                           erased.value_or(ErasedRows()).summary);
       });
   if (!outputs.ok()) reconciler_.ReportReadError(failed_part, outputs.status());
   CO_ASSIGN_OR_RETURN(merge.outputs, std::move(outputs));
-  merge.stamp_digest_change = digest_change;
   merge.erased_rows = erased_rows;
   co_return OkStatus();
 }
@@ -272,7 +260,6 @@ Task<Status> Merger::WriteOutputs(MergeClass merge_class, std::vector<VisiblePar
 Task<Status> Merger::CommitMerge(const Merge& merge, Duration write_time) {
   proto::AdoptMergeRequest request;
   WriteCutoff(merge.cutoff_us, request);
-  request.set_stamp_digest_change(merge.stamp_digest_change);
   if (merge.erasure_version) request.set_erasure_version(*merge.erasure_version);
   uint64_t byte_count = 0;
   for (const ManifestEntry& input : merge.inputs) ToProto(input, request.add_inputs());
@@ -367,8 +354,7 @@ Task<> Merger::MonitorProgress(const Merge& merge) {
 }
 
 Task<Status> Merger::AdoptMerge(proto::AdoptMergeRequest request) {
-  Merge merge{.cutoff_us = ReadCutoff(request),
-              .stamp_digest_change = request.stamp_digest_change()};
+  Merge merge{.cutoff_us = ReadCutoff(request)};
   for (const auto& input : request.inputs()) merge.inputs.push_back(FromProto(input));
   for (const auto& output : request.outputs()) merge.outputs.push_back(FromProto(output).part);
   if (request.has_erasure_version()) merge.erasure_version = request.erasure_version();
@@ -485,8 +471,7 @@ Task<Status> Merger::CheckOutputRows(const Merge& merge) {
   co_return co_await RunOnWorker(
       context_.runtime.workers,
       SelectLane(merge.HasOnlyInsertParts(), state_.GetIndex(), context_.options),
-      [=, cutoff_us = merge.cutoff_us,
-       digest_change = merge.stamp_digest_change]() mutable -> Status {
+      [=, cutoff_us = merge.cutoff_us]() mutable -> Status {
         for (const VisiblePart& input : narrowed_inputs) {
           ASSIGN_OR_RETURN(const RowSummary summary,
                            input.part->SummarizeRows(input.visible_range, cutoff_us));
@@ -495,13 +480,13 @@ Task<Status> Merger::CheckOutputRows(const Merge& merge) {
         PartId failed_part;
         ASSIGN_OR_RETURN(const ErasedRows erased, SumErasedRows(inputs, cutoff_us, failed_part));
         expected += {-erased.summary.row_count, -erased.summary.row_digest};
-        digest_change -= erased.stamp_digest;
         RowSummary actual;
         for (const auto& output : outputs) {
           RETURN_IF_ERROR(output.part->VerifyRows());
           actual += {output.part->GetInfo().row_count, output.part->GetInfo().row_digest};
         }
-        if (actual == expected) return CheckStamps(inputs, outputs, cutoff_us, digest_change);
+        if (actual == expected)
+          return CheckStamps(inputs, outputs, cutoff_us, -erased.stamp_digest);
         return MakeError(StatusCode::kDataLoss,
                          "the outputs have {} rows with digest {:#x}, expected {} with {:#x}",
                          actual.row_count, actual.row_digest, expected.row_count,

@@ -5,7 +5,6 @@
 #include <set>
 #include <vector>
 
-#include "part/order_changes.h"
 #include "replica/merge/merge_failures.h"
 #include "replica/merge/merge_planner.h"
 #include "replica/transfer/reconciler.h"
@@ -24,9 +23,9 @@ class Merger {
   // Succeeds if this replica has synced the outputs and has checked their rows.
   Task<Status> AdoptMerge(proto::AdoptMergeRequest request);
 
-  // Rewrites each live part that changes affect. Resolves to false if it has rewritten only some
-  // of them in its time limit. The manifest must be current.
-  Task<StatusOr<bool>> LowerOrder(std::shared_ptr<const OrderChanges> changes);
+  // Rewrites each live part with a row that a kReorder row lowers, for the readers of stored order
+  // versions. Resolves to false if it has rewritten only some of them in its time limit.
+  Task<StatusOr<bool>> ApplyReorders();
 
   // Checks the live parts for rows that the erasures up to erasure_version cover, and rewrites
   // those with any if this replica is the merger. Resolves to the number of parts that may still
@@ -42,7 +41,6 @@ class Merger {
     std::vector<ManifestEntry> inputs;
     std::vector<PartInfo> outputs;            // Empty if no row of the inputs is visible.
     int64_t cutoff_us = kNoCutoff;            // The outputs omit the rows below it.
-    uint64_t stamp_digest_change = 0;         // As in proto::AdoptMergeRequest.
     std::optional<uint64_t> erasure_version;  // As in proto::AdoptMergeRequest.
     RowSummary erased_rows;                   // Known only to the replica that merges.
 
@@ -76,11 +74,9 @@ class Merger {
   PartIndex::PartList PlanMerge(MergeClass merge_class, std::set<PartId> excluded_parts);
   Task<> RunMerges(MergeClass merge_class);
   // A retryable error says nothing about the inputs.
-  Task<Status> RunMerge(MergeClass merge_class, PartIndex::PartList inputs,
-                        std::shared_ptr<const OrderChanges> changes = nullptr);
-  // Sets the outputs of merge, and its stamp_digest_change and erased_rows. changes may be null.
-  Task<Status> WriteOutputs(MergeClass merge_class, std::vector<VisiblePart> inputs,
-                            std::shared_ptr<const OrderChanges> changes, Merge& merge);
+  Task<Status> RunMerge(MergeClass merge_class, PartIndex::PartList inputs);
+  // Sets the outputs of merge, and its erased_rows.
+  Task<Status> WriteOutputs(MergeClass merge_class, std::vector<VisiblePart> inputs, Merge& merge);
   // Returns only when the outcome is known.
   Task<Status> CommitMerge(const Merge& merge, Duration write_time);
   // Returns whether poll has a quorum. Gives up early if next_checker, which may be null, becomes
@@ -96,11 +92,11 @@ class Merger {
   Task<bool> QuarantineDamagedCopies(const Merge& merge);
   Task<Status> CheckOutputsStored(std::vector<PartInfo> outputs);
   Task<Status> CheckOutputRows(const Merge& merge);
-  Task<StatusOr<bool>> RewriteParts(std::shared_ptr<const OrderChanges> changes);
-  // Resolves to whether changes affect the part. If so, it has tried to rewrite it.
-  Task<StatusOr<bool>> LowerOrderInPart(PartId id, std::shared_ptr<const OrderChanges> changes);
-  // Merges the part by itself, unless another merge takes it first. changes may be null.
-  Task<Status> RewritePart(PartId id, std::shared_ptr<const OrderChanges> changes);
+  Task<StatusOr<bool>> RewriteReorderedParts();
+  // Resolves to whether erasures reorder a row of the part. If so, it has tried to rewrite it.
+  Task<StatusOr<bool>> ReorderPart(PartId id, std::shared_ptr<const ErasureSet> erasures);
+  // Merges the part by itself, unless another merge takes it first.
+  Task<Status> RewritePart(PartId id);
   // Null if the part is not live. Fails if it is missing.
   StatusOr<const LivePart*> FindStoredPart(PartId id) const;
   Task<> RunPacedPurges();

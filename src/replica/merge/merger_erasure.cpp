@@ -87,14 +87,14 @@ Task<Status> Merger::PurgePart(PartId id, uint64_t erasure_version, bool is_pace
       co_return MakeError(StatusCode::kUnavailable, "cannot read part {}: {}", id, erased.status());
     }
     PurgeState& purge_state = purge_states_[id];
-    purge_state.is_dirty = erased->summary.row_count > 0;
+    purge_state.is_dirty = !erased->IsEmpty();
     if (!purge_state.is_dirty) {
       purge_state.clean_version = std::max(purge_state.clean_version, erasure_version);
       co_return OkStatus();
     }
   }
   if (!ShouldMerge(MergeClass::kLarge, {})) co_return OkStatus();
-  co_return co_await RewritePart(id, nullptr);
+  co_return co_await RewritePart(id);
 }
 
 }  // namespace waybill

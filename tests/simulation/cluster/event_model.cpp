@@ -105,12 +105,26 @@ const std::vector<const ModelEvent*>& EventModel::ListTimeline(std::string_view 
   return timelines_[std::string(shipment_id)];
 }
 
-void EventModel::SetStamp(ModelEvent& event, RowStamp stamp) {
+void EventModel::SetStamp(ModelEvent& event, RowStamp stored_stamp) {
   auto& timeline = timelines_.at(std::string(event.GetRow().GetShipmentId()));
   timeline.erase(std::ranges::lower_bound(timeline, &event, IsEarlier));
-  event.stamp = stamp;
-  event.order_versions.insert(stamp.order_version);
+  event.stamp = event.stored_stamp = stored_stamp;
+  if (!event.reorder_versions.empty()) {
+    event.stamp.order_version =
+        std::min(int64_t(stored_stamp.order_version), *event.reorder_versions.begin());
+  }
+  event.order_versions.insert(stored_stamp.order_version);
   InsertIntoTimeline(event, timeline);
+}
+
+ModelEvent* EventModel::FindNamedEvent(const Erasure& erasure) {
+  const auto& timeline = ListTimeline(erasure.shipment_id);
+  const auto get_time = [](const ModelEvent* event) { return event->GetRow().GetTime(); };
+  for (const ModelEvent* event :
+       std::ranges::equal_range(timeline, erasure.time_range.first, {}, get_time)) {
+    if (event->GetRow().ComputeTieBreaker() == erasure.event_digest) return &events_[event->index];
+  }
+  return nullptr;
 }
 
 ModelEvent* EventModel::FindEvent(RowView row) const {

@@ -37,8 +37,10 @@ struct ModelEvent {
   std::string bytes;
   std::vector<Acknowledgement> acknowledgements;
   LogIndex commit_version = 0;
-  RowStamp stamp;  // In its last committed part. See SetStamp.
-  // Every order version with which it has committed. A merge may lower it to one of them.
+  RowStamp stored_stamp;  // In its last committed part.
+  RowStamp stamp;         // What a read sees: stored_stamp, lowered by reorder_versions.
+  std::set<int64_t> reorder_versions;  // Of the committed kReorder rows that name it.
+  // Every order version with which it has committed. A reorder may lower it to one of them.
   std::set<uint64_t> order_versions;
   std::set<uint64_t> attempted_order_versions;  // ManifestChecker::HasAttempt fills it.
   std::set<uint64_t> earlier_epoch_versions;    // Those from before the last recovery.
@@ -77,7 +79,9 @@ class EventModel {
   const OrderedEvents& GetOrderedEvents() const { return ordered_events_; }
   // By time, and then in commit order.
   const std::vector<const ModelEvent*>& ListTimeline(std::string_view shipment_id);
-  void SetStamp(ModelEvent& event, RowStamp stamp);
+  void SetStamp(ModelEvent& event, RowStamp stored_stamp);
+  // Null if no client sent the event that erasure, a kRetract or a kReorder, names.
+  ModelEvent* FindNamedEvent(const Erasure& erasure);
 
   // The highest cutoff that any topology has had. A write of an earlier event may be refused.
   int64_t GetIngestCutoff() const { return ingest_cutoff_us_; }

@@ -74,7 +74,9 @@ void FeedConsumer::CheckRow(RowView row, uint64_t order_version) {
   const std::optional<Erasure> reorder = ParseErasureRow(row);
   if (reorder && reorder->kind == Erasure::Kind::kReorder) {
     world_.IncrementCounter("feed.reorder");
-    order_versions_[reorder->event_digest] = reorder->order_version;
+    const auto known = order_versions_.find(reorder->event_digest);
+    if (known == order_versions_.end()) return;
+    known->second = std::min(int64_t(known->second), reorder->order_version);
     return;
   }
   order_versions_[row.ComputeTieBreaker()] = order_version;

@@ -291,7 +291,7 @@ bool ManifestChecker::HasAttempt(const ModelEvent& event, uint64_t order_version
 }
 
 void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, ModelEvent& event) {
-  bool is_valid = stamp == event.stamp;
+  bool is_valid = stamp == event.stored_stamp;
   if (entry.level == 0 && entry.part.format_version > 1) {
     const auto is_earlier = [&](const ModelEvent* other) {
       return other->stamp.commit_version < stamp.commit_version ||
@@ -305,15 +305,9 @@ void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, Mod
                 (has_order_stamps_ && IsClockOrder(stamp.order_version))) &&
                std::ranges::all_of(model_.ListTimeline(event.GetRow().GetShipmentId()), is_earlier);
     model_.SetStamp(event, stamp);
-  } else if (has_order_stamps_ && IsLowerOrder(stamp.order_version, event.stamp.order_version)) {
-    // Any attempt from before a recovery may have committed in the lost log.
-    const bool may_take_attempt =
-        GetEpoch(stamp.commit_version) > 1 &&
-        !event.earlier_epoch_versions.contains(event.stamp.order_version) &&
-        int64_t(stamp.order_version) >= event.min_order_version;
+  } else if (IsLowerOrder(stamp.order_version, event.stored_stamp.order_version)) {
     is_valid = stamp.commit_version == event.stamp.commit_version &&
-               (event.order_versions.contains(stamp.order_version) ||
-                (may_take_attempt && HasAttempt(event, stamp.order_version)));
+               event.reorder_versions.contains(int64_t(stamp.order_version));
     model_.SetStamp(event, stamp);
     world_.IncrementCounter("merge.lowered_order");
   }
@@ -321,6 +315,25 @@ void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, Mod
   verdict_.ReportSafetyViolation("commit order", "part {} has versions {:#x} and {:#x} for {}",
                                  entry.part.id, stamp.commit_version, stamp.order_version,
                                  event.Describe());
+}
+
+void ManifestChecker::ApplyReorder(const Erasure& reorder) {
+  ModelEvent* const event = model_.FindNamedEvent(reorder);
+  const int64_t version = reorder.order_version;
+  if (event != nullptr && event->reorder_versions.contains(version)) return;
+  // Any attempt from before a recovery may have committed in the lost log.
+  const auto may_take_attempt = [&] {
+    return GetEpoch(event->stamp.commit_version) > 1 &&
+           !event->earlier_epoch_versions.contains(event->stored_stamp.order_version) &&
+           version >= event->min_order_version && HasAttempt(*event, version);
+  };
+  if (event == nullptr || !has_order_stamps_ ||
+      !(event->order_versions.contains(version) || may_take_attempt())) {
+    return verdict_.ReportSafetyViolation("commit order", "a reorder in {} has order_version {:#x}",
+                                          reorder.shipment_id, version);
+  }
+  event->reorder_versions.insert(version);
+  model_.SetStamp(*event, event->stored_stamp);
 }
 
 const CommittedPart* ManifestChecker::LoadPart(const ShardModel& shard, const ManifestEntry& entry,
@@ -347,9 +360,11 @@ const CommittedPart* ManifestChecker::LoadPart(const ShardModel& shard, const Ma
   CommittedPart committed{entry, log_index_, std::string(part->GetMemoryBytes())};
   const VisiblePart visible_part{part, HashRange{}};
   const auto add_row = [&](const StampedRow& row) {
-    // FeedConsumer checks these.
     const std::optional<Erasure> erasure = ParseErasureRow(row);
-    if (erasure && erasure->kind == Erasure::Kind::kReorder) return true;
+    if (erasure && erasure->kind == Erasure::Kind::kReorder) {
+      ApplyReorder(*erasure);
+      return true;
+    }
     ModelEvent* const event = model_.FindEvent(row);
     if (event == nullptr || !entry.part.hash_range.Contains(row.GetHash()) ||
         !entry.part.time_range.Contains(row.GetTime())) {

@@ -134,6 +134,7 @@ class ManifestChecker {
   // order_version.
   bool HasAttempt(const ModelEvent& event, uint64_t order_version);
   void CheckStamp(const ManifestEntry& entry, RowStamp stamp, ModelEvent& event);
+  void ApplyReorder(const Erasure& reorder);
   void ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit);
   // Removes the withheld part. The edit may also have commits.
   void ApplyAcceptedLoss(ShardModel& shard, const proto::ShardEdit& edit);

@@ -60,11 +60,35 @@ std::string QuarantineCopy(SimulationRun& run, Server& node, const CopiedEvents&
   return "";
 }
 
+Task<Status> WriteRows(SimulationRun& run, std::string rows) {
+  const auto result = co_await SimulatedCluster::CallNode<WriteResult>(
+      *run.random.DrawElement(run.cluster.GetNodes()),
+      [rows](NodeProgram& program) { return GetNodeRouter(program).WriteRows(rows); });
+  co_return result ? result->error : absl::UnavailableError("the node is down");
+}
+
 Task<> WriteEvents(SimulationRun& run) {
   while (true) {
     co_await run.workload.WriteWithRetries(nullptr, run.workload.GetGenerator().DrawBatch(), 1s);
     co_await SleepFor(run.cluster.GetClientClock(), 20ms);
   }
+}
+
+// Writes the reorder rows of some copies, as a restore does that fails right afterwards.
+// Reads must then have the order that the feed has.
+void AbandonRestore(SimulationRun& run, const CopiedEvents& copies) {
+  std::string rows;
+  for (const auto& [row, version] : copies) {
+    if (IsErasureRow(row) || run.random.DrawBool(0.5)) continue;
+    Erasure reorder = Erasure::MakeRetraction(row);
+    reorder.kind = Erasure::Kind::kReorder;
+    reorder.order_version = int64_t(version);
+    AppendErasureRow(reorder, rows);
+  }
+  if (rows.empty()) return;
+  run.RequireSuccess("reorder", [&] { return WriteRows(run, rows); });
+  run.world.IncrementCounter("restore.abandoned_after_reorder");
+  run.RequireExport("abandoned restore", nullptr, proto::CONSISTENCY_STRONG);
 }
 
 // Merges of new rows compete for the parts, and any process may crash.
@@ -97,8 +121,12 @@ void CheckRestoredOrder(SimulationRun& run) {
   std::map<const ModelEvent*, int64_t> expected_versions;
   for (const auto& [row, version] : copies) {
     const ModelEvent* const event = run.model.FindEvent(row);
-    expected_versions[event] = std::min(int64_t(version), int64_t(event->stamp.order_version));
+    const auto stored_version = int64_t(event->stamp.order_version);
+    // Nothing sorts erasures, so they keep theirs.
+    expected_versions[event] =
+        IsErasureRow(row) ? stored_version : std::min(int64_t(version), stored_version);
   }
+  if (run.random.DrawBool(0.5)) AbandonRestore(run, copies);
   const ShardModel& shard = run.random.DrawElement(run.manifest_checker.GetShards()).second;
   Server& node = *run.random.DrawElement(shard.replicas).node;
   const std::string entry_id = QuarantineCopy(run, node, copies);
@@ -109,10 +137,10 @@ void CheckRestoredOrder(SimulationRun& run) {
   if (run.HasFailed()) return;
   for (const auto& [row, version] : copies) {
     const ModelEvent* const event = run.model.FindEvent(row);
-    if (int64_t(event->stamp.order_version) == expected_versions.at(event)) continue;
+    if (int64_t(event->stored_stamp.order_version) == expected_versions.at(event)) continue;
     return run.verdict.ReportSafetyViolation(
         "restored order", "{} has order_version {:#x}, expected {:#x}", event->Describe(),
-        event->stamp.order_version, expected_versions.at(event));
+        event->stored_stamp.order_version, expected_versions.at(event));
   }
   run.RequireExport("restored order", nullptr, proto::CONSISTENCY_STRONG);
 }

@@ -75,6 +75,7 @@ std::vector<std::string> ListUnreachedCounters(const CounterMap& counters, uint6
                                     "log.reordered_append",
                                     "backup.checked",
                                     "merge.lowered_order",
+                                    "restore.abandoned_after_reorder",
                                     "backup.damaged_file",
                                     "backup.finished_during_pause",
                                     "backup.restored",

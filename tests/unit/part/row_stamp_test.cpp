@@ -1,6 +1,7 @@
 #include <map>
 
 #include "part/column_scanner.h"
+#include "part/erased_rows.h"
 #include "part/part_salvager.h"
 #include "unit/part/part_test_support.h"
 
@@ -28,13 +29,14 @@ void ExpectStamps(const std::vector<VisiblePart>& parts, const StampMap& expecte
   StampCollector batches;
   StampCollector timelines;
   const auto add_timeline_row = [&](const StampedRow& row) { return timelines.AddRow(row); };
-  for (const auto& [part, visible_range, erasures] : parts) {
-    const auto scanner = ColumnScanner::Create(*part, {visible_range});
+  for (const VisiblePart& part : parts) {
+    const auto scanner = ColumnScanner::Create(
+        *part.part, {.hash_range = part.visible_range, .erasures = part.erasures});
     while (scanner->ScanNextRows(batches).value()) {
     }
     for (const auto& [row, stamp] : expected) {
       const ShipmentScan scan{GetView(row).GetShipmentId(), GetView(row).GetHash()};
-      ASSERT_TRUE(part->ScanShipment(scan, ReadMode::kBlocking, add_timeline_row).ok());
+      ASSERT_TRUE(part.ScanShipment(scan, ReadMode::kBlocking, add_timeline_row).ok());
     }
   }
   EXPECT_EQ(batches.stamps, expected);
@@ -96,6 +98,32 @@ TEST_F(RowStampTest, OnlyFormatTwoStoresTheVersionsOfAnInsertPart) {
   ExpectStamps(inserts, expected);
   EXPECT_EQ(inserts[0].part->ReadCommitVersions(ReadMode::kBlocking).value(), (VersionRange{0, 0}));
   EXPECT_EQ(inserts[2].part->ReadCommitVersions(ReadMode::kBlocking).value(), (VersionRange{9, 9}));
+}
+
+TEST_F(RowStampTest, ReorderRowLowersTheOrderVersionInEveryScanAndInAMerge) {
+  const RowList rows = MakeShipmentRows(kRowCount, 9);
+  std::string reorder_rows;
+  for (const auto [row_index, order_version] : {std::pair{0, 4}, {0, -2}, {2, 5}, {7, 8}}) {
+    Erasure reorder = Erasure::MakeRetraction(GetView(rows[row_index]));
+    reorder.kind = Erasure::Kind::kReorder;
+    reorder.order_version = order_version;
+    AppendErasureRow(reorder, reorder_rows);
+  }
+  ErasureRun::Builder builder;
+  for (const RowView row : SplitRows(reorder_rows)) builder.AddRow({row, {.commit_version = 10}});
+  const auto erasures = std::make_shared<ErasureSet>(std::vector{builder.FinishRun()});
+  for (VisiblePart& part : inserts) part.erasures = {erasures};
+  // rows[2] keeps its lower order version.
+  expected[rows[0]].order_version = uint64_t(-2);
+  expected[rows[7]].order_version = 8;
+  ExpectStamps(inserts, expected);
+
+  const std::vector<VisiblePart> outputs = MergeInserts(2).value();
+  ExpectStamps(outputs, expected);
+  const ErasedRows affected = SummarizeErasedRows(inserts[2], kNoCutoff).value();
+  EXPECT_EQ(affected.summary.row_count, 0);
+  EXPECT_EQ(affected.reordered_count, 2);
+  EXPECT_EQ(SumStampDigests(outputs), SumStampDigests(inserts) - affected.stamp_digest);
 }
 
 TEST_F(RowStampTest, MergeAndSalvagePreserveStamps) {
