@@ -53,7 +53,8 @@ value, through splits, shard merges and `recover`. Every copy keeps the stamp, a
   the highest stamp of its returned ties, which every new tie exceeds, and a digest of them, because a tie that a
   restore inserts below that stamp would cancel too. Ascending cursors kept the count, until a retraction could cancel a
   lowered tie. Now every timeline, scan and feed cursor has the digest, and the difference must be that of retracted ties.
-  With over 16 retractions of one shipment and time there is no search, and the cursor is refused if that time has a reorder.
+  An independent model tester tried all 4,096 cursors over four ties: 486 ascending ones had been wrong, and 128 descending ones
+  whose page skipped no tie at all, so the comparison now runs if any tie is stored. With over 16 retractions of one shipment and time there is no search, and the cursor is refused if that time has a reorder.
 - **Exports** sort each run of ties on the replica, and read a run of over 1 MiB as a timeline does. A client
   computes its cursor from a line, which has no stamp, so the replica finds the row by its tie breaker.
 

@@ -92,10 +92,8 @@ class ChangeCollector {
     if (key.IsTieOf(*after_) && !IsErasureRow(row)) {
       page_.has_crossed_tie |=
           key.position.tie_breaker == after_->position.tie_breaker && key != *after_;
-      if (key <= *after_) {
-        tie_detector_.AddSkippedTie(row, key.position.order_version,
-                                    FindErasureSet(scan_.rows.parts));
-      }
+      tie_detector_.AddTie(row, key.position.order_version, key <= *after_,
+                           FindErasureSet(scan_.rows.parts));
     }
     return key <= *after_;
   }

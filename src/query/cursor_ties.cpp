@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
 namespace waybill {
 namespace {
@@ -34,18 +35,21 @@ void ToProto(const CursorTies& ties, proto::ReturnedTies* output) {
   output->set_digest(ties.digest);
 }
 
-void TieCrossingDetector::AddSkippedTie(RowView row, uint64_t order_version,
-                                        const ErasureSet* erasures) {
-  if (returned_.count == 0 || int64_t(order_version) > returned_.max_order_version) return;
-  skipped_.AddRow(row, order_version);
-  if (skipped_.count == 1 && erasures != nullptr) {
+void TieCrossingDetector::AddTie(RowView row, uint64_t order_version, bool is_skipped,
+                                 const ErasureSet* erasures) {
+  if (returned_.count == 0) return;
+  if (is_skipped && int64_t(order_version) <= returned_.max_order_version) {
+    skipped_.AddRow(row, order_version);
+  }
+  if (!std::exchange(has_tie_, true) && erasures != nullptr) {
     retracted_ties_ = erasures->ListRetractions(row.GetShipmentId(), row.GetTime());
     has_reorder_ = std::erase(retracted_ties_, Fingerprint{}) > 0;
   }
 }
 
 bool TieCrossingDetector::HasCrossedTie() const {
-  if (skipped_.count == 0) return false;
+  // After an erasure or an expiry of the whole time, nothing can be repeated or missed.
+  if (!has_tie_) return false;
   if (skipped_.count < returned_.count && retracted_ties_.size() > kMaxSubsetSearchSize) {
     return has_reorder_;
   }

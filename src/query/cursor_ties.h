@@ -28,8 +28,9 @@ class TieCrossingDetector {
  public:
   explicit TieCrossingDetector(const CursorTies& returned = {}) : returned_(returned) {}
 
-  // erasures may be null.
-  void AddSkippedTie(RowView row, uint64_t order_version, const ErasureSet* erasures = nullptr);
+  // Takes each stored row with the cursor's shipment and time. erasures may be null.
+  void AddTie(RowView row, uint64_t order_version, bool is_skipped,
+              const ErasureSet* erasures = nullptr);
   // Also true if a restore has moved a tie, and too many are retracted to tell where.
   bool HasCrossedTie() const;
   const CursorTies& GetReturnedTies() const { return returned_; }
@@ -38,6 +39,7 @@ class TieCrossingDetector {
   CursorTies returned_;
   CursorTies skipped_;
   std::vector<Fingerprint> retracted_ties_;
+  bool has_tie_ = false;
   bool has_reorder_ = false;
 };
 

@@ -38,11 +38,10 @@ class TimelineCollector {
     has_foreign_cursor_ |= after_ && key.time_us == after_->time_us &&
                            key.tie_breaker == after_->tie_breaker &&
                            key.order_version != after_->order_version;
-    if (after_ && !order_(*after_, key)) {
-      if (key.time_us == after_->time_us)
-        tie_detector_.AddSkippedTie(row, row.stamp.order_version, erasures_);
-      return true;
-    }
+    const bool is_skipped = after_ && !order_(*after_, key);
+    if (after_ && key.time_us == after_->time_us)
+      tie_detector_.AddTie(row, row.stamp.order_version, is_skipped, erasures_);
+    if (is_skipped) return true;
     if (bound_ && !order_(key, *bound_)) return key.time_us == bound_->time_us;
 
     if (bytes_.size() > 2 * byte_count_ + kMinCompactionBytes) CompactBytes();

@@ -40,11 +40,10 @@ void RowPage::OfferRow(RowView row, uint64_t order_version, const ErasureSet* er
   has_foreign_cursor_ |= after_key_ && key.position == after_key_->position &&
                          key.tie_breaker == after_key_->tie_breaker &&
                          key.order_version != after_key_->order_version;
-  if (after_key_ && key <= *after_key_) {
-    if (key.position == after_key_->position)
-      tie_detector_.AddSkippedTie(row, order_version, erasures);
-    return;
-  }
+  const bool is_skipped = after_key_ && key <= *after_key_;
+  if (after_key_ && key.position == after_key_->position)
+    tie_detector_.AddTie(row, order_version, is_skipped, erasures);
+  if (is_skipped) return;
   if (end_key_ && key >= *end_key_) return;
   if (!rows_.emplace(key, row.GetBytes()).second) return;
   byte_count_ += row.GetBytes().size();

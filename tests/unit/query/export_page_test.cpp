@@ -223,6 +223,24 @@ TEST_P(RetractedTieTest, FeedRefusesItsCursorOnlyIfATieWasLowered) {
 
 INSTANTIATE_TEST_SUITE_P(HasLoweredTie, RetractedTieTest, testing::Bool());
 
+// The first page returned rows_[2], which is then lowered, and rows_[1], which is retracted.
+TEST_F(TieCursorTest, DescendingTimelineRefusesACursorWhoseTiesAreAllRetractedOrLowered) {
+  CursorTies ties;
+  ties.AddRow(ViewRow(rows_[2]), 4);
+  ties.AddRow(ViewRow(rows_[1]), 3);
+  ErasureRun::Builder builder;
+  builder.AddRow({ViewRow(MakeRetractionRows(rows_[1]))});
+  ShipmentLookup lookup{.shipment_id = "a",
+                        .hash = HashShipmentId("a"),
+                        .is_descending = true,
+                        .after = TimelinePosition::FromRow(ViewRow(rows_[1]), 3),
+                        .parts = MakeScan(2, 3, 1).parts,
+                        .after_ties = ties};
+  lookup.parts[0].erasures = {std::make_shared<ErasureSet>(std::vector{builder.FinishRun()})};
+  ReadContext context = ReadContext::ForWorker();
+  EXPECT_TRUE(absl::IsInvalidArgument(ReadTimeline(lookup, 10, context).status()));
+}
+
 TEST_F(TieCursorTest, ManyRetractionsDoNotHideALoweredTie) {
   CursorTies returned;
   ErasureRun::Builder builder;
@@ -238,7 +256,7 @@ TEST_F(TieCursorTest, ManyRetractionsDoNotHideALoweredTie) {
   builder.AddRow({ViewRow(reorder_row)});
   const ErasureSet erasures({builder.FinishRun()});
   TieCrossingDetector detector(returned);
-  detector.AddSkippedTie(ViewRow(rows_[0]), 1, &erasures);
+  detector.AddTie(ViewRow(rows_[0]), 1, /*is_skipped=*/true, &erasures);
   EXPECT_TRUE(detector.HasCrossedTie());
 }
 
@@ -268,8 +286,8 @@ TEST_F(TieCursorTest, DescendingCursorDetectsALoweredTieBesideAnAddedOne) {
   // A restore inserts the first version, and a client the second.
   for (const uint64_t added_version : {4, 6}) {
     TieCrossingDetector detector(returned);
-    detector.AddSkippedTie(ViewRow(rows_[0]), 3);
-    detector.AddSkippedTie(ViewRow(rows_[2]), added_version);
+    detector.AddTie(ViewRow(rows_[0]), 3, /*is_skipped=*/true);
+    detector.AddTie(ViewRow(rows_[2]), added_version, /*is_skipped=*/true);
     EXPECT_TRUE(detector.HasCrossedTie()) << added_version;
   }
 }
