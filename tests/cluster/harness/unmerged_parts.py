@@ -7,7 +7,7 @@ from harness.waiting import wait_until
 FIRST_RECORD_OFFSET = 4096
 
 
-def save_unmerged_part(cluster):
+def save_unmerged_part(cluster, node_names=NODE_NAMES):
     """Return all saved events. The nodes are stopped, and the last batch starts a segment."""
     events = []
 
@@ -16,14 +16,15 @@ def save_unmerged_part(cluster):
         batch = make_batch(100)
         cluster.get_api().save_events(batch)
         events.extend(batch)
-        for name in NODE_NAMES:
+        for name in node_names:
             assert cluster.get_api(name).count_events() == len(events)
-        cluster.run_command("local", "stop", *NODE_NAMES)
+        cluster.run_command("local", "stop", *node_names)
         if set(cluster.directory.glob("*/data/parts/*")) == part_paths:
             return True
         # A node merges a small insert after a second, and has no setting for that delay.
-        cluster.start_processes(*NODE_NAMES)
-        cluster.wait_until_healthy()
+        cluster.start_processes(*node_names)
+        for name in node_names:
+            wait_until(cluster.get_api(name).is_ready, f"the readiness of {name}")
         return False
 
     wait_until(try_save_part, "a stop before the merge")
