@@ -32,6 +32,19 @@ Task<> WaitForHandover(NodeContext& context, PeerGroup& peers, NodeId writer) {
   }
 }
 
+// A row that a lost part may hold cannot be checked. The relay does not retry this error, so each
+// gateway writes directly, and only the batch with that row waits for the part.
+Status CheckNoRowInLostPart(const ShardState& state, const RowBatch& batch) {
+  for (const auto& [key, part] : state.GetIncompletePartsByVersion()) {
+    if (!part->is_unavailable || !batch.HasInputRowWithin(part->entry)) continue;
+    return WithOutcome(
+        MakeError(StatusCode::kInvalidArgument,
+                  "a combined request has a row within the lost part {}", part->entry.part.id),
+        WriteOutcome::kNotApplied);
+  }
+  return OkStatus();
+}
+
 }  // namespace
 
 Writer::Writer(NodeContext& context, ShardState& state, CoordinatorSession& session,
@@ -148,6 +161,7 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
                : co_await RunOnWorker(context_.runtime.workers, Lane::kCompute, std::move(parse)));
 
   CO_RETURN_IF_ERROR(CheckCutoff(*batch));
+  if (!request.segments().empty()) CO_RETURN_IF_ERROR(CheckNoRowInLostPart(state_, *batch));
   const size_t segment_count = batch->GetSegments().size();
   LogIndex checked_version = 0;
   std::optional<TimePoint> deadline;

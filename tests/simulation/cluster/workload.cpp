@@ -332,19 +332,22 @@ void Workload::RecordCutoffRefusal(const EventList& unsaved_events, const Status
 }
 
 void Workload::CheckInsertedCount() {
-  const size_t event_count = model_.GetEvents().size();
-  const size_t min_count = std::ranges::count_if(model_.GetEvents(), [&](const ModelEvent& event) {
-    return !refused_event_indexes_.contains(event.index) && !event.IsErased() &&
-           (!event.acknowledgements.empty() || !model_.HasExpired(event));
-  });
-  // An expired erasure can be inserted any number of times.
-  const bool has_expired_erasure = std::ranges::any_of(model_.GetEvents(), [&](const auto& event) {
-    return event.IsExpiredErasure(model_.GetIngestCutoff());
-  });
-  if (inserted_count_ >= min_count && (inserted_count_ <= event_count || has_expired_erasure))
-    return;
+  size_t min_count = 0;
+  size_t max_count = 0;
+  for (const ModelEvent& event : model_.GetEvents()) {
+    const bool has_expired = model_.HasExpired(event);
+    // An erasure has preceded it. Only an event that has expired may commit without being listed.
+    const bool was_dropped = event.IsErased() && event.part_ids.empty();
+    min_count += !was_dropped && !refused_event_indexes_.contains(event.index) &&
+                 (!event.acknowledgements.empty() || !has_expired);
+    // A merge may drop an expired erasure between any two of its writes.
+    max_count += event.IsExpiredErasure(model_.GetIngestCutoff())
+                     ? std::max<size_t>(1, event.acknowledgements.size())
+                     : size_t{!was_dropped || has_expired};
+  }
+  if (inserted_count_ >= min_count && inserted_count_ <= max_count) return;
   verdict_.ReportSafetyViolation("write result", "inserted_count totals {}; expected {} to {}",
-                                 inserted_count_, min_count, event_count);
+                                 inserted_count_, min_count, max_count);
 }
 
 void Workload::CheckOutcome(std::string_view name, const Server& node, const Status& status,

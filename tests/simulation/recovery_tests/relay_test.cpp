@@ -143,6 +143,49 @@ TEST_F(RelayTest, ShardWithoutQuorumFailsAloneAndDoesNotDelayItsGroup) {
   }
 }
 
+TEST_F(RelayTest, LateRowWithinALostPartDoesNotDelayTheOtherBatchesOfItsTick) {
+  const std::string shipment_id(SplitRows(MakeRows(2)).back().GetShipmentId());
+  const auto make_late_row = [&](int64_t offset_us) {
+    std::string row;
+    AppendRow({.shipment_id = shipment_id, .time_us = kSimulatedEpochUs - 1h / 1us + offset_us},
+              row);
+    return row;
+  };
+  for (const int64_t offset_us : {0, 1000}) {
+    ASSERT_EQ(world_.RunTask(WriteRows(GetGateway(0), make_late_row(offset_us))).error, OkStatus());
+  }
+  world_.RunFor(5s);  // For their merge into a file.
+  for (int replica_index = 0; replica_index < 3; ++replica_index) {
+    Server& node = GetReplica(1, replica_index);
+    node.process.Crash();
+    SimulatedDisk& disk = node.process.GetDisk();
+    for (const auto& [path, bytes] : disk.TakeSnapshot().files) {
+      if (path.ends_with(".part") || path.find("/segments/") != std::string::npos) {
+        disk.EraseFile(path);
+      }
+    }
+  }
+  for (int index = 0; index < 3; ++index) cluster_.StartServer(GetReplica(1, index));
+  world_.RunFor(5s);
+
+  StartLoad();
+  world_.RunFor(2s);
+  std::vector<std::optional<WriteResult>> results(20);
+  TaskScope writes;
+  writes.Spawn(CallRepeatedly(cluster_.GetClientClock(), results.size(), [&](size_t index) {
+    writes.Spawn(World::StoreResult(
+        WriteRows(GetGateway(0), MakeRows(kShardCount) + make_late_row(1 + int64_t(index))),
+        results[index]));
+  }));
+  EXPECT_LE(MeasureLatencies(2s).longest_wait / 1ms, 150);
+  ASSERT_TRUE(world_.RunUntil([&] { return writes.IsEmpty(); }));
+  for (const auto& result : results) {
+    EXPECT_TRUE(IsRetryable(result->error)) << result->error;
+    EXPECT_EQ(result->inserted_count, kShardCount - 1);
+    EXPECT_THAT(result->unsaved_indexes, testing::ElementsAre(1, kShardCount));
+  }
+}
+
 TEST_F(RelayTest, SlownessOfAllNodesDoesNotMakeTheGatewaysWriteTwice) {
   for (Server* node : cluster_.GetNodes()) node->process.SetSlowness({.send_delay = 60ms});
   world_.RunFor(2s);
