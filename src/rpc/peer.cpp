@@ -15,8 +15,8 @@ constexpr size_t kMaxPendingCallCount = 8192;
 // therefore uses up one check at most, and the probe reply is read before the next one.
 constexpr int kChecksPerProbeTimeout = 5;
 
-constexpr int kMaxProbeDelayFactor = 8;
-// This many unreachable peers are probed at the full rate. More share it, until they are called.
+// This many slow or unreachable peers are probed at the full rate. More share it, until they are
+// called.
 constexpr int64_t kMaxFullRatePeerCount = 6;
 
 // Keeps all the clients of a failed process from reconnecting at the same instant.
@@ -24,6 +24,10 @@ constexpr double kProbeJitter = 0.25;
 // After a partition, a new connection is faster than TCP's retransmission backoff.
 constexpr Duration kSilentConnectionTimeout = 2s;
 constexpr Duration kUnusedAddressTimeout = 60s;
+
+Duration ShareProbeRate(Duration interval, size_t peer_count) {
+  return interval * std::max(int64_t(peer_count), kMaxFullRatePeerCount) / kMaxFullRatePeerCount;
+}
 
 void CompleteCall(PendingCall& call, Status status) {
   call.peer = nullptr;
@@ -44,7 +48,7 @@ Status DecodeErrorFrame(const FrameHeader& header, std::string_view payload,
 }  // namespace
 
 PendingCall::~PendingCall() {
-  if (peer != nullptr) peer->AbandonCall(*this);
+  if (peer != nullptr) peer->RemoveCall(*this);
 }
 
 Peer::~Peer() {
@@ -80,13 +84,18 @@ Status Peer::StartCall(PendingCall& call, uint16_t method_id, NodeId node_id,
 
   call.peer = this;
   call.id = header.call_id;
-  if (request_class != RequestClass::kBulk) call.start_time = now;
   call.deadline = now + std::min(timeout, TimePoint::max() - now);
+  if (calls_.empty()) ++context_.awaited_count;
   calls_.push_back(call);
   // The check outlives the call, so that abandoned and expired calls detect a silent peer too.
-  if (check_time_ == TimePoint::max()) ScheduleCheck(now + GetProbeDelay(now));
+  ScheduleFirstProbe(now + context_.options.probe_delay);
   context_.schedule_timeouts(call.deadline);
   return OkStatus();
+}
+
+void Peer::RemoveCall(const PendingCall& call) {
+  calls_.erase(calls_.iterator_to(call));
+  if (calls_.empty()) --context_.awaited_count;
 }
 
 void Peer::Preconnect() {
@@ -95,9 +104,9 @@ void Peer::Preconnect() {
 }
 
 void Peer::StartCheck() {
-  if (check_time_ != TimePoint::max()) return;
-  const TimePoint now = context_.runtime.clock.GetTime();
-  ScheduleCheck(std::max(now, last_activity_time_ + GetProbeDelay(now)));
+  if (!IsReachable()) return;
+  ScheduleFirstProbe(std::max(context_.runtime.clock.GetTime(),
+                              last_activity_time_ + context_.options.probe_delay));
 }
 
 void Peer::AdoptSuspicion() {
@@ -110,13 +119,12 @@ TimePoint Peer::HandleTimeouts(TimePoint now) {
   if (check_time_ <= now) IsReachable() ? CheckReachablePeer(now) : CheckUnreachablePeer(now);
   TimePoint next_time = check_time_;
   for (auto entry = calls_.begin(); entry != calls_.end();) {
-    PendingCall& call = *entry;
+    PendingCall& call = *entry++;
     if (call.deadline > now) {
       next_time = std::min(next_time, call.deadline);
-      ++entry;
       continue;
     }
-    entry = calls_.erase(entry);
+    RemoveCall(call);
     CompleteCall(call, MakeError(StatusCode::kDeadlineExceeded,
                                  "{} did not reply before the deadline", address_));
   }
@@ -176,28 +184,21 @@ Status Peer::HandleFrame(const FrameHeader& header, std::string_view payload) {
   const auto entry = calls_.find(header.call_id);
   if (entry == calls_.end()) return OkStatus();  // The call has failed or was abandoned.
   PendingCall& call = *entry;
-  calls_.erase(entry);
-  if (call.start_time != TimePoint::max()) RecordReplyLatency(call.start_time);
+  RemoveCall(call);
   CompleteCall(call, header.kind == FrameKind::kError
                          ? DecodeErrorFrame(header, payload, context_.message_version)
                          : ParseMessage(payload, *call.response));
   return OkStatus();
 }
 
-// The limit on a sample keeps one long call from delaying the detection of a failure.
-void Peer::RecordReplyLatency(TimePoint start_time) {
-  const TimePoint now = last_activity_time_;
-  const Duration max_latency = GetProbeDelay(now) * (reply_latency_.GetMean(now) ? 2 : 1);
-  reply_latency_.AddSample(std::max(start_time, now - max_latency), now);
-}
-
-// So the probes of a slow peer stay fewer than its replies.
+// While many peers are slow, the interval doubles from the second probe after a call on. So the
+// probes grow with the calls, and not with their latency.
 Duration Peer::GetProbeDelay(TimePoint now) const {
   const Duration min_delay = context_.options.probe_delay;
   // A process that stalls gets one probe for each stall, which the probe timeout has to measure.
   if (timeout_backoff_.HasRecentLateReply(now)) return min_delay;
-  const Duration latency = reply_latency_.GetMean(now).value_or(Duration());
-  return latency <= min_delay ? min_delay : std::min(2 * latency, kMaxProbeDelayFactor * min_delay);
+  return std::clamp(now - last_call_time_, min_delay,
+                    ShareProbeRate(min_delay, context_.awaited_count));
 }
 
 void Peer::RecordLateReply() {
@@ -209,8 +210,7 @@ void Peer::RecordLateReply() {
 }
 
 Duration Peer::GetProbeTimeout(TimePoint now) const {
-  return std::max({context_.options.probe_timeout, GetProbeDelay(now),
-                   timeout_backoff_.GetMinTimeout(now),
+  return std::max({context_.options.probe_timeout, timeout_backoff_.GetMinTimeout(now),
                    context_.timeout_backoff.GetMinTimeout(now)});
 }
 
@@ -238,6 +238,10 @@ void Peer::CheckUnreachablePeer(TimePoint now) {
   ScheduleBackgroundProbe(now);
 }
 
+void Peer::ScheduleFirstProbe(TimePoint time) {
+  if (probe_wait_ == Duration::zero() && time < check_time_) ScheduleCheck(time);
+}
+
 void Peer::ScheduleCheck(TimePoint time) {
   check_time_ = time;
   if (time == TimePoint::max()) {
@@ -250,9 +254,8 @@ void Peer::ScheduleCheck(TimePoint time) {
 
 void Peer::ScheduleBackgroundProbe(TimePoint now) {
   const bool is_called = last_call_time_ > std::exchange(last_probe_time_, now);
-  const int64_t peer_count = is_called ? 0 : int64_t(context_.unreachable_count);
-  ScheduleCheck(now + probe_backoff_.GetNextDelay(context_.runtime.random, kProbeJitter) *
-                          std::max(peer_count, kMaxFullRatePeerCount) / kMaxFullRatePeerCount);
+  const Duration interval = probe_backoff_.GetNextDelay(context_.runtime.random, kProbeJitter);
+  ScheduleCheck(now + ShareProbeRate(interval, is_called ? 0 : context_.unreachable_count));
 }
 
 void Peer::MarkUnreachable(std::string_view cause) {
@@ -273,8 +276,11 @@ void Peer::MarkReachable() {
 }
 
 void Peer::FailCalls(const Status& status) {
-  for (PendingCall& call : calls_) CompleteCall(call, status);
-  calls_.clear();
+  while (!calls_.empty()) {
+    PendingCall& call = *calls_.begin();
+    RemoveCall(call);
+    CompleteCall(call, status);
+  }
 }
 
 FrameHeader Peer::MakeHeader(FrameKind kind) const {

@@ -11,14 +11,12 @@
 #include "rpc/loss_sampler.h"
 #include "rpc/probe_timeout_backoff.h"
 #include "runtime/backoff.h"
-#include "runtime/latency_estimate.h"
 #include "runtime/runtime.h"
 
 namespace waybill {
 
 struct ProbeOptions {
-  // A peer that has been silent for this long while a call is pending is probed. The delay
-  // grows with the latency of a peer whose replies take longer than that on average.
+  // A peer that has been silent for this long while a call is pending is probed.
   Duration probe_delay = 50ms;
   // A peer that leaves the probe unanswered for this long is unreachable. ProbeTimeoutBackoff
   // extends it on a slow machine.
@@ -44,7 +42,6 @@ struct PendingCall : boost::intrusive::set_base_hook<> {
   ~PendingCall();
 
   google::protobuf::MessageLite* response = nullptr;
-  TimePoint start_time = TimePoint::max();  // max: its latency says nothing about the peer.
   TimePoint deadline;
   Peer* peer = nullptr;  // Set while the call waits for its reply.
   uint64_t id = 0;
@@ -68,6 +65,7 @@ struct PeerContext {
                          boost::intrusive::constant_time_size<false>>
       active_peers;
   size_t unreachable_count = 0;
+  size_t awaited_count = 0;  // The peers that have a pending call.
   // For all peers. It counts only replies that are not from last_late_address, so that one slow
   // peer does not delay the detection of another's failure.
   ProbeTimeoutBackoff timeout_backoff;
@@ -92,7 +90,7 @@ class Peer final : public AutoUnlinkHook, private ConnectionHandler {
   void StartCheck();
   // See RpcClient::AdoptSuspicion.
   void AdoptSuspicion();
-  void AbandonCall(const PendingCall& call) { calls_.erase(calls_.iterator_to(call)); }
+  void RemoveCall(const PendingCall& call);
 
   // Handles whatever is due at now, and returns the time at which something is next due.
   TimePoint HandleTimeouts(TimePoint now);
@@ -115,12 +113,13 @@ class Peer final : public AutoUnlinkHook, private ConnectionHandler {
   void HandleHandshakeProgress() override;
   Status HandleFrame(const FrameHeader& header, std::string_view payload);
 
-  void RecordReplyLatency(TimePoint start_time);
   Duration GetProbeDelay(TimePoint now) const;
   void RecordLateReply();
   Duration GetProbeTimeout(TimePoint now) const;
   void CheckReachablePeer(TimePoint now);
   void CheckUnreachablePeer(TimePoint now);
+  // Has no effect if a probe is outstanding, or is due before time.
+  void ScheduleFirstProbe(TimePoint time);
   void ScheduleCheck(TimePoint time);
   void ScheduleBackgroundProbe(TimePoint now);
   void MarkUnreachable(std::string_view cause);
@@ -147,7 +146,6 @@ class Peer final : public AutoUnlinkHook, private ConnectionHandler {
   Duration probe_wait_{};
   TimePoint probe_time_ = TimePoint::max();  // max: no probe awaits a reply on connection_.
   ProbeTimeoutBackoff timeout_backoff_;
-  LatencyEstimate reply_latency_;
   Backoff probe_backoff_{10ms, kMaxBackgroundProbeInterval};
   TimePoint last_activity_time_;  // When connection_ was opened or last received bytes.
   TimePoint last_use_time_;

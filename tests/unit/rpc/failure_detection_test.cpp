@@ -111,18 +111,66 @@ TEST_F(FailureDetectionTest, OnlySeveralSlowServersExtendTheTimeoutOfAnother) {
   EXPECT_EQ(CallDuringPause(400ms), StatusCode::kOk);
 }
 
-TEST_F(FailureDetectionTest, SlowHandlerGetsFewerProbesThanCalls) {
-  const auto count_events_of_calls = [&](Duration handler_delay) {
-    const uint64_t initial_count = world_.GetEventCount();
+TEST_F(FailureDetectionTest, FailureOfASlowPeerIsDetectedAsSoonAsAnother) {
+  for (Duration call_age = 0ms; call_age < 1s; call_age += 70ms) {
     for (int index = 0; index < 20; ++index) {
-      EXPECT_EQ(RunForCode(CallEcho("", handler_delay)), StatusCode::kOk);
+      ASSERT_EQ(RunForCode(CallEcho("", 500ms)), StatusCode::kOk);
     }
-    return world_.GetEventCount() - initial_count;
+    const auto& reply = SpawnCall(CallEcho("", 2s));
+    world_.RunFor(call_age);
+    server_process_.Pause();
+    world_.RunFor(kDetectionTime + 5ms);
+    EXPECT_TRUE(reply.has_value()) << "call_age_ms=" << call_age / 1ms;
+    server_process_.Resume();
+    ASSERT_TRUE(WaitUntilReachable(1s));
+  }
+}
+
+class ManySlowPeersTest : public FailureDetectionTest {
+ protected:
+  static constexpr int kPeerCount = 96;
+
+  ManySlowPeersTest() {
+    for (int index = 0; index < kPeerCount; ++index) {
+      RpcServer& server = servers_.emplace_back(server_process_.GetRuntime());
+      server.AddMethod(kEchoMethod,
+                       [this](proto::WriteRequest request) { return Echo(std::move(request)); });
+      EXPECT_EQ(server.Listen(GetAddress(index)), OkStatus());
+    }
+  }
+
+  static std::string GetAddress(int index) { return fmt::format("server:{}", 100 + index); }
+
+  void CallEveryPeer(Duration handler_delay) {
+    proto::WriteRequest request;
+    request.set_hop_count(handler_delay / 1ms);
+    for (int index = 0; index < kPeerCount; ++index) {
+      SpawnCall(client_.Call(kEchoMethod, {GetAddress(index)}, request, 1h));
+    }
+  }
+
+  std::deque<RpcServer> servers_;
+};
+
+TEST_F(ManySlowPeersTest, ProbesDoNotGrowInProportionToTheLatency) {
+  const auto count_events_of_calls = [&](Duration handler_delay) {
+    CallEveryPeer(handler_delay);
+    return CountEventsDuring(2s);
   };
+  count_events_of_calls(1ms);
   const uint64_t unprobed_count = count_events_of_calls(1ms);
-  count_events_of_calls(300ms);
-  // A probe causes about as many events as a call, and a fixed delay would send five for each.
-  EXPECT_LT(count_events_of_calls(300ms), 2 * unprobed_count);
+  // A probe causes about as many events as a call, and a fixed delay would send 30 for each.
+  EXPECT_LT(count_events_of_calls(1500ms), 7 * unprobed_count);
+  EXPECT_EQ(CountReplies(StatusCode::kOk), 3 * kPeerCount);
+}
+
+TEST_F(ManySlowPeersTest, CallAfterAFailureDetectsItAsSoonAsAnother) {
+  CallEveryPeer(10s);
+  world_.RunFor(900ms);
+  server_process_.Pause();
+  CallEveryPeer(10s);
+  world_.RunFor(kDetectionTime + 5ms);
+  EXPECT_EQ(CountReplies(StatusCode::kUnavailable), 2 * kPeerCount);
 }
 
 TEST_F(FailureDetectionTest, OneSlowReplyDelaysNoDetection) {
