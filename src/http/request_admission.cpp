@@ -67,7 +67,7 @@ RequestAdmission::WritePermit::~WritePermit() {
   // If the client has left, the latency is only a lower bound.
   if (!confirmation_time_ && latency <= limit.GetTargetLatency()) return;
   const int64_t wall_time_us = owner_.clock_.GetWallTimeUs();
-  limit.RecordLatency(latency, wall_time_us);
+  limit.RecordLatency(latency, queue.GetWaiterCount() > 0, wall_time_us);
   // The latencies of a measurement say nothing about the limit.
   if (queue.GetCapacity() == limit.GetByteCount()) {
     limit.UpdateByteCount(cost_, std::max(queue.GetUsedCapacity(), cost_));

@@ -1,6 +1,7 @@
 #include "http/write_limit.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <utility>
 
 namespace waybill {
@@ -31,16 +32,28 @@ bool WriteLimit::ShouldMeasureBase(int64_t wall_time_us) const {
          wall_time_us * 1us % kBaseInterval + 2 * target >= kBaseInterval;
 }
 
-void WriteLimit::RecordLatency(Duration latency, int64_t wall_time_us) {
+void WriteLimit::RecordLatency(Duration latency, bool has_waiters, int64_t wall_time_us) {
   const int64_t interval_index = wall_time_us / (kBaseInterval / 1us);
   if (std::exchange(interval_index_, interval_index) != interval_index) {
     previous_min_latency_ = std::exchange(min_latency_, latency);
   }
   min_latency_ = std::min(min_latency_, latency);
   is_delayed_ = std::min(latency, std::exchange(last_latency_, latency)) > GetTargetLatency();
+
+  const bool is_late = latency > GetTargetLatency();
+  if (!is_late && !has_waiters) {
+    congestion_start_us_.reset();
+  } else if (!congestion_start_us_) {
+    congestion_start_us_ = wall_time_us;
+  }
+  // Commits grow with their queue, so a failover's or a restart's delay ends sooner without a lower
+  // limit. See journal/peak-season.md.
+  is_transient_ = is_late && latency < kMaxTargetLatency / 2 &&
+                  std::abs(wall_time_us - *congestion_start_us_) < kBaseInterval / 1us;
 }
 
 void WriteLimit::UpdateByteCount(size_t batch_bytes, size_t in_flight_bytes) {
+  if (is_transient_) return;
   const Duration target = GetTargetLatency();
   // A limit that is not in use has no effect, so a lasting delay lowers the bytes in flight.
   const size_t max_bytes =

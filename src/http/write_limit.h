@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "common/bytes.h"
 #include "runtime/clock.h"
@@ -26,7 +27,8 @@ class WriteLimit {
   // together, so the wall clock sets the intervals.
   bool ShouldMeasureBase(int64_t wall_time_us) const;
 
-  void RecordLatency(Duration latency, int64_t wall_time_us);
+  // has_waiters says whether batches wait for the limit.
+  void RecordLatency(Duration latency, bool has_waiters, int64_t wall_time_us);
   // Follows RecordLatency. In one round trip the limit at most doubles or halves. in_flight_bytes
   // includes batch_bytes.
   void UpdateByteCount(size_t batch_bytes, size_t in_flight_bytes);
@@ -35,6 +37,9 @@ class WriteLimit {
   size_t byte_count_ = kInitialBytes;
   Duration last_latency_{};
   bool is_delayed_ = false;  // The last two latencies have exceeded the target.
+  // Since then, every batch has exceeded the target or has had others waiting behind it.
+  std::optional<int64_t> congestion_start_us_;
+  bool is_transient_ = false;  // The last latency does not lower the limit.
   // The base latency is the lower of the two.
   Duration min_latency_{};
   Duration previous_min_latency_{};

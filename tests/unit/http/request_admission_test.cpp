@@ -153,6 +153,21 @@ TEST_F(RequestAdmissionTest, HighLatencyWithoutQueueingLimitsNothing) {
   EXPECT_EQ(light_.refusal_count, 0);
 }
 
+TEST_F(RequestAdmissionTest, ShortSlowdownMakesNoBatchWaitForAdmission) {
+  AddGateways(48);
+  service_time_ = 100us;
+  tasks_.Spawn(OfferLoad(light_, 1000));
+  for (int repetition = 0; repetition < 4; ++repetition) {
+    world_.RunFor(3s);
+    const Duration normal_latency = std::exchange(base_latency_, 200ms);
+    world_.RunFor(1500ms);
+    base_latency_ = normal_latency;
+  }
+  world_.RunFor(3s);
+  EXPECT_EQ(light_.refusal_count + light_.timeout_count, 0);
+  EXPECT_LE(std::ranges::max(light_.latencies) / 1ms, 300);
+}
+
 TEST_F(RequestAdmissionTest, FailedShardDoesNotLimitTheOthers) {
   AddGateways(3);
   service_time_ = 1ms;
