@@ -1,5 +1,10 @@
 #include "http/http_request_parser.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
 #include <boost/beast/core/string.hpp>
 #include <boost/beast/http/error.hpp>
 
@@ -12,6 +17,15 @@ namespace {
 
 namespace http = boost::beast::http;
 using boost::beast::iequals;
+
+// Whether a proxy in this Via header has received the request as HTTP/1.0.
+bool HasHttp10Hop(absl::string_view via) {
+  for (absl::string_view hop : absl::StrSplit(via, ',')) {
+    hop = absl::StripPrefix(absl::StripAsciiWhitespace(hop), "HTTP/");
+    if (absl::StartsWith(hop, "1.0")) return true;
+  }
+  return false;
+}
 
 // Otherwise a connection could keep max_header_size in each field, from one request each.
 constexpr size_t kMaxRetainedCapacity = 512;
@@ -102,6 +116,8 @@ void HttpRequestParser::on_field_impl(http::field field, StringView name, String
     AppendHeaderValue(value, request_.origin);
   } else if (field == http::field::connection) {
     has_close_option_ = iequals(value, "close");
+  } else if (field == http::field::via) {
+    request_.accepts_chunks &= !HasHttp10Hop({value.data(), value.size()});
   } else if (field == http::field::user_agent) {
     request_.is_from_command = iequals(value, kCommandUserAgent);
   } else if (iequals(name, "Waybill-Token")) {

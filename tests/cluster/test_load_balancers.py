@@ -102,6 +102,27 @@ def test_restarts_behind_the_recipe_fail_no_request(new_cluster, base_port, prog
         assert_restarts_fail_no_request(new_cluster, api)
 
 
+@pytest.mark.parametrize("program", ["haproxy", "nginx"])
+def test_recipe_passes_an_http_1_0_export_only_with_an_end_byte(new_cluster, base_port, program):
+    new_cluster.bring_up("--shards", 1, "--secure")
+    recipe = adapt_recipe(program, new_cluster, base_port)
+    with connect_through_proxy(program, recipe, new_cluster, base_port) as api:
+
+        def get_export_status_code(version, headers):
+            with contextlib.closing(api.open_connection()) as connection:
+                connection.connect()
+                headers = api.build_headers({"Host": "localhost", **headers})
+                lines = [f"GET /v1/export HTTP/{version}", *map(": ".join, headers.items())]
+                connection.sock.sendall("\r\n".join([*lines, "", ""]).encode())
+                with connection.sock.makefile("rb") as reply:
+                    return int(reply.readline().split()[1])
+
+        assert get_export_status_code("1.1", {}) == 200
+        assert get_export_status_code("1.0", {}) == 400
+        assert get_export_status_code("1.1", {"Via": "1.1 first, 1.0 second"}) == 400
+        assert get_export_status_code("1.0", {"Waybill-Progress": "1"}) == 200
+
+
 @pytest.mark.parametrize("path", ["/v1/query", "/v1/events?a=b"])
 def test_haproxy_recipe_repeats_a_request_that_a_stopping_node_drops(tmp_path, base_port, path):
     responses = [b"", format_response("{}")]
