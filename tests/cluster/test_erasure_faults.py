@@ -16,6 +16,7 @@ from harness.operations import run_operation
 from harness.retention import save_merged_events
 from harness.single_shard import NODE_NAMES, list_entries
 from harness.snapshots import quarantine_parts
+from harness.upgrades import finalize_upgrade, replace_binary, start_previous_release
 from harness.waiting import wait_until
 
 
@@ -129,6 +130,28 @@ def test_restore_keeps_the_erasures_and_refuses_a_damaged_record_of_them(cluster
         path.unlink()  # The backup's own parts have them too.
         run_operation(target, "restore", directory)
         events.assert_erased(target.get_api())
+
+
+def test_restore_beside_erasures_waits_for_the_finalize(new_cluster, tmp_path):
+    source, directory = new_cluster, tmp_path / "backups"
+    start_previous_release(source, "--shards", 1)
+    events = Events(source)
+    replace_binary(source)
+    old_name = run_operation(source, "backup", directory)["backup"]["name"]
+    finalize_upgrade(source)
+    events.erase(source.get_api())
+    run_operation(source, "backup", directory)
+    with reserve_cluster(tmp_path / "target") as target:
+        start_previous_release(target, "--shards", 1)
+        replace_binary(target)
+        # The older backup has the erased events, in a format that cluster version 3 stores.
+        for names in [], [old_name]:
+            assert "finalize" in get_failure(target, "restore", directory, *names)
+        assert target.get_api().export_events() == []
+        finalize_upgrade(target)
+        run_operation(target, "restore", directory, old_name)
+        events.assert_erased(target.get_api())
+        assert not list_files_with(target.directory, events.erased)
 
 
 def test_restore_stores_no_event_that_its_target_has_erased(cluster, tmp_path):

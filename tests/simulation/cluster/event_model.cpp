@@ -19,9 +19,7 @@ bool IsEarlier(const ModelEvent* first, const ModelEvent* second) {
   return get_key(first) < get_key(second);
 }
 
-void InsertIntoTimeline(const ModelEvent& event, std::vector<const ModelEvent*>& timeline) {
-  timeline.insert(std::ranges::lower_bound(timeline, &event, IsEarlier), &event);
-}
+int64_t GetEventTime(const ModelEvent* event) { return event->GetRow().GetTime(); }
 
 // Independent of ErasureSet.
 void LinkErasure(const ModelEvent& candidate, ModelEvent& event) {
@@ -57,6 +55,18 @@ std::string ModelEvent::Describe() const {
   return fmt::format("{}, commit_version {:#x}", DescribeRow(GetRow()), commit_version);
 }
 
+void EventModel::Shipment::InsertEvent(const ModelEvent& event) {
+  timeline.insert(std::ranges::lower_bound(timeline, &event, IsEarlier), &event);
+  order_versions.emplace(int64_t(event.stamp.order_version), event.index);
+  commit_versions.emplace(event.stamp.commit_version, event.index);
+}
+
+void EventModel::Shipment::RemoveEvent(const ModelEvent& event) {
+  timeline.erase(std::ranges::lower_bound(timeline, &event, IsEarlier));
+  order_versions.erase({int64_t(event.stamp.order_version), event.index});
+  commit_versions.erase({event.stamp.commit_version, event.index});
+}
+
 ModelEvent& EventModel::AddEvent(const RowFields& fields) {
   ModelEvent& event = events_.emplace_back();
   event.index = events_.size() - 1;
@@ -64,20 +74,25 @@ ModelEvent& EventModel::AddEvent(const RowFields& fields) {
   const bool is_new = events_by_bytes_.emplace(event.bytes, &event).second;
   WAYBILL_CHECK(is_new);
   ordered_events_.emplace(event.GetRow(), &event);
-  auto& timeline = timelines_[std::string(fields.shipment_id)];
-  // Erasures have the greatest time, so they end the timeline.
-  for (const ModelEvent* other : std::views::reverse(timeline)) {
-    if (!IsErasureRow(other->GetRow())) break;
+  Shipment& shipment = shipments_[std::string(fields.shipment_id)];
+  const auto& timeline = shipment.timeline;
+  for (const ModelEvent* other :
+       std::ranges::equal_range(timeline, kErasureTime, {}, GetEventTime)) {
     LinkErasure(*other, event);
   }
-  const bool is_erasure = IsErasureRow(event.GetRow());
-  for (const ModelEvent* other : timeline) {
-    if (is_erasure) LinkErasure(event, events_[other->index]);
-    if (other->acknowledgements.empty()) continue;
-    event.min_order_version =
-        std::max(event.min_order_version, int64_t(other->stamp.order_version) + 1);
+  if (const std::optional<Erasure> erasure = ParseErasureRow(event.GetRow())) {
+    const TimeRange times = erasure->time_range;
+    for (auto other = std::ranges::lower_bound(timeline, times.first, {}, GetEventTime);
+         other != timeline.end() && GetEventTime(*other) <= times.last; ++other) {
+      LinkErasure(event, events_[(*other)->index]);
+    }
   }
-  InsertIntoTimeline(event, timeline);
+  for (const auto& [order_version, index] : std::views::reverse(shipment.order_versions)) {
+    if (events_[index].acknowledgements.empty()) continue;
+    event.min_order_version = std::max<int64_t>(0, order_version + 1);
+    break;
+  }
+  shipment.InsertEvent(event);
   return event;
 }
 
@@ -102,26 +117,35 @@ std::vector<const ModelEvent*> ListEvents(const OrderedEvents& events, bool has_
 }
 
 const std::vector<const ModelEvent*>& EventModel::ListTimeline(std::string_view shipment_id) {
-  return timelines_[std::string(shipment_id)];
+  return shipments_[std::string(shipment_id)].timeline;
+}
+
+std::vector<const ModelEvent*> EventModel::ListLaterCommits(std::string_view shipment_id,
+                                                            uint64_t commit_version) {
+  const auto& versions = shipments_[std::string(shipment_id)].commit_versions;
+  std::vector<const ModelEvent*> events;
+  for (auto entry = versions.lower_bound({commit_version, 0}); entry != versions.end(); ++entry) {
+    events.push_back(&events_[entry->second]);
+  }
+  return events;
 }
 
 void EventModel::SetStamp(ModelEvent& event, RowStamp stored_stamp) {
-  auto& timeline = timelines_.at(std::string(event.GetRow().GetShipmentId()));
-  timeline.erase(std::ranges::lower_bound(timeline, &event, IsEarlier));
+  Shipment& shipment = shipments_.at(std::string(event.GetRow().GetShipmentId()));
+  shipment.RemoveEvent(event);
   event.stamp = event.stored_stamp = stored_stamp;
   if (!event.reorder_versions.empty()) {
     event.stamp.order_version =
         std::min(int64_t(stored_stamp.order_version), *event.reorder_versions.begin());
   }
   event.order_versions.insert(stored_stamp.order_version);
-  InsertIntoTimeline(event, timeline);
+  shipment.InsertEvent(event);
 }
 
 ModelEvent* EventModel::FindNamedEvent(const Erasure& erasure) {
   const auto& timeline = ListTimeline(erasure.shipment_id);
-  const auto get_time = [](const ModelEvent* event) { return event->GetRow().GetTime(); };
   for (const ModelEvent* event :
-       std::ranges::equal_range(timeline, erasure.time_range.first, {}, get_time)) {
+       std::ranges::equal_range(timeline, erasure.time_range.first, {}, GetEventTime)) {
     if (event->GetRow().ComputeTieBreaker() == erasure.event_digest) return &events_[event->index];
   }
   return nullptr;

@@ -46,7 +46,7 @@ struct ModelEvent {
   std::set<uint64_t> earlier_epoch_versions;    // Those from before the last recovery.
   // Above those of the shipment's events that were acknowledged before it was created.
   int64_t min_order_version = 0;
-  int visible_entry_count = 0;  // Meaningless once EventModel::MayBeRemoved.
+  int visible_entry_count = 0;  // Erasures do not hide an entry. Meaningless once it has expired.
   // The sent erasures that cover it. Each is in the model as an event at kErasureTime.
   std::vector<const ModelEvent*> erasures;
   std::vector<PartId> part_ids;  // Every committed part that has contained it, oldest first.
@@ -79,6 +79,9 @@ class EventModel {
   const OrderedEvents& GetOrderedEvents() const { return ordered_events_; }
   // By time, and then in commit order.
   const std::vector<const ModelEvent*>& ListTimeline(std::string_view shipment_id);
+  // Those of the shipment whose stamps have commit_version or a higher one.
+  std::vector<const ModelEvent*> ListLaterCommits(std::string_view shipment_id,
+                                                  uint64_t commit_version);
   void SetStamp(ModelEvent& event, RowStamp stored_stamp);
   // Null if no client sent the event that erasure, a kRetract or a kReorder, names.
   ModelEvent* FindNamedEvent(const Erasure& erasure);
@@ -98,10 +101,21 @@ class EventModel {
   }
 
  private:
+  // A hot shipment has tens of thousands of events, so no step may visit all of them.
+  struct Shipment {
+    void InsertEvent(const ModelEvent& event);
+    void RemoveEvent(const ModelEvent& event);
+
+    std::vector<const ModelEvent*> timeline;
+    // Each pair ends with ModelEvent::index.
+    std::set<std::pair<int64_t, size_t>> order_versions;
+    std::set<std::pair<uint64_t, size_t>> commit_versions;
+  };
+
   std::deque<ModelEvent> events_;
   absl::flat_hash_map<std::string_view, ModelEvent*> events_by_bytes_;
   OrderedEvents ordered_events_;
-  std::map<std::string, std::vector<const ModelEvent*>> timelines_;  // By shipment id.
+  std::map<std::string, Shipment> shipments_;  // By id.
   int64_t ingest_cutoff_us_ = kNoCutoff;
   std::vector<Expiry> expiries_;
 };

@@ -128,7 +128,7 @@ void ManifestChecker::RelistParts(ShardModel& shard, const proto::ShardEdit& edi
     part->second.is_relisted = true;
     shard.live_parts.emplace(id, &part->second);
     for (ModelEvent* event : part->second.events) {
-      if (!shard.IsEventVisible(*event) || ++event->visible_entry_count == 1) continue;
+      if (!shard.IsEventCounted(*event) || ++event->visible_entry_count == 1) continue;
       verdict_.ReportSafetyViolation("exactly once", "a recovery lists {} twice",
                                      event->Describe());
     }
@@ -188,7 +188,7 @@ void ManifestChecker::ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit)
       if (change > 0 && IsErasureRow(event->GetRow()) && !event->IsCommitted()) {
         event->commit_version = log_index_;
       }
-      if (!shard.IsEventVisible(*event)) continue;
+      if (!shard.IsEventCounted(*event)) continue;
       event->visible_entry_count += change;
       changed_events.push_back(event);
     }
@@ -230,7 +230,9 @@ void ManifestChecker::ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit)
     if (!event->IsCommitted()) event->commit_version = log_index_;
   }
   for (const ModelEvent* event : changed_events) {
-    if (event->visible_entry_count != 1 && !event->IsErased()) {
+    // Only a merge that follows its erasure may drop an event, and none is ever stored twice.
+    const int min_count = event->IsErasedAt(log_index_ - 1) ? 0 : 1;
+    if (event->visible_entry_count < min_count || event->visible_entry_count > 1) {
       verdict_.ReportSafetyViolation("exactly once", "version {:#x} has {} entries with {}",
                                      log_index_, event->visible_entry_count, event->Describe());
     }
@@ -258,7 +260,7 @@ void ManifestChecker::ApplyAcceptedLoss(ShardModel& shard, const proto::ShardEdi
   }
   // From now on they are like events that were sent and never saved.
   for (ModelEvent* event : removed.mapped()->events) {
-    if (!shard.IsEventVisible(*event)) continue;
+    if (!shard.IsEventCounted(*event)) continue;
     event->acknowledgements.clear();
     event->commit_version = 0;
     event->visible_entry_count = 0;
@@ -293,9 +295,8 @@ bool ManifestChecker::HasAttempt(const ModelEvent& event, uint64_t order_version
 void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, ModelEvent& event) {
   bool is_valid = stamp == event.stored_stamp;
   if (entry.level == 0 && entry.part.format_version > 1) {
-    const auto is_earlier = [&](const ModelEvent* other) {
-      return other->stamp.commit_version < stamp.commit_version ||
-             (!other->part_ids.empty() && other->part_ids.back() == entry.part.id);
+    const auto is_in_part = [&](const ModelEvent* other) {
+      return !other->part_ids.empty() && other->part_ids.back() == entry.part.id;
     };
     // A stray part of format 1 has no order.
     const bool is_in_order =
@@ -303,7 +304,9 @@ void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, Mod
     is_valid = is_in_order && !IsClockOrder(stamp.commit_version) &&
                (stamp.order_version <= stamp.commit_version ||
                 (has_order_stamps_ && IsClockOrder(stamp.order_version))) &&
-               std::ranges::all_of(model_.ListTimeline(event.GetRow().GetShipmentId()), is_earlier);
+               std::ranges::all_of(
+                   model_.ListLaterCommits(event.GetRow().GetShipmentId(), stamp.commit_version),
+                   is_in_part);
     model_.SetStamp(event, stamp);
   } else if (IsLowerOrder(stamp.order_version, event.stored_stamp.order_version)) {
     is_valid = stamp.commit_version == event.stamp.commit_version &&

@@ -44,9 +44,13 @@ struct ShardModel {
   bool Contains(const ModelEvent& event) const {
     return hash_range.Contains(event.GetRow().GetHash());
   }
-  bool IsEventVisible(const ModelEvent& event) const {
-    return Contains(event) && event.GetRow().GetTime() >= cutoff_us && !event.IsErased() &&
+  // Whether ModelEvent::visible_entry_count counts this shard's entries.
+  bool IsEventCounted(const ModelEvent& event) const {
+    return Contains(event) && event.GetRow().GetTime() >= cutoff_us &&
            !event.IsExpiredErasure(cutoff_us);
+  }
+  bool IsEventVisible(const ModelEvent& event) const {
+    return IsEventCounted(event) && !event.IsErased();
   }
 
   ShardId id = 0;
