@@ -298,20 +298,39 @@ paths:
                 properties:
                   next_cursor: {type: string}
                   has_more: {type: boolean, description: False if every shard has given all of its changes.}
-                  changes:
-                    type: array
-                    items:
-                      type: object
-                      required: [type]
-                      properties:
-                        type: {type: string, enum: [event, retract, erase, reorder]}
-                        event: {$ref: "#/components/schemas/Event"}
-                        event_digest: {type: string, pattern: "^[0-9a-f]{32}$"}
-                        order: {$ref: "#/components/schemas/Hex64"}
-                        shipment_id: {type: string}
-                        event_time: {type: string}
-                        from: {type: string}
-                        to: {type: string}
+                  changes: {$ref: "#/components/schemas/Changes"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: applyChanges
+      tags: [events]
+      summary: Apply a page of another cluster's change feed
+      description: It keeps each `order`, and is safe to repeat. An invalid change refuses the whole page.
+      x-required-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [changes]
+              properties:
+                changes: {$ref: "#/components/schemas/Changes"}
+                next_cursor: {type: string, description: Ignored.}
+                has_more: {type: boolean, description: Ignored.}
+      responses:
+        "200":
+          description: Every change is durable.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [inserted, duplicates, expired, token, cluster_id]
+                properties:
+                  inserted: {type: integer}
+                  duplicates: {type: integer}
+                  expired: {type: integer, description: The skipped events below the retention cutoff.}
+                  token: {type: string}
+                  cluster_id: {$ref: "#/components/schemas/Hex64"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/shipments/erase:
@@ -1194,6 +1213,21 @@ components:
                   last_event_time: {$ref: "#/components/schemas/Time"}
 
   schemas:
+    Changes:
+      type: array
+      maxItems: 10000
+      items:
+        type: object
+        required: [type]
+        properties:
+          type: {type: string, enum: [event, retract, erase, reorder]}
+          event: {$ref: "#/components/schemas/Event"}
+          event_digest: {type: string, pattern: "^[0-9a-f]{32}$"}
+          order: {$ref: "#/components/schemas/Hex64"}
+          shipment_id: {type: string}
+          event_time: {type: string}
+          from: {type: string}
+          to: {type: string}
     UncertainDuplicates:
       type: integer
       format: int64

@@ -30,6 +30,20 @@ bool ParseIntegers(std::string_view text, std::initializer_list<int64_t*> values
 
 std::string_view GetErasureKindName(Erasure::Kind kind) { return kKindNames.at(size_t(kind)); }
 
+std::optional<Erasure::Kind> ParseErasureKind(std::string_view name) {
+  const auto* const found = std::ranges::find(kKindNames, name);
+  if (found == kKindNames.end()) return std::nullopt;
+  return Erasure::Kind(found - kKindNames.begin());
+}
+
+std::optional<Fingerprint> ParseEventDigest(std::string_view text) {
+  if (text.size() != 2 * kHexWordSize) return std::nullopt;
+  const auto high = ParseHex64(text.substr(0, kHexWordSize));
+  const auto low = ParseHex64(text.substr(kHexWordSize));
+  if (!high || !low) return std::nullopt;
+  return Fingerprint{*high, *low};
+}
+
 std::string FormatEventDigest(Fingerprint digest) {
   return fmt::format("{:016x}{:016x}", digest.high, digest.low);
 }
@@ -59,20 +73,17 @@ std::string MakeRetractionRows(std::string_view event_rows) {
 std::optional<Erasure> ParseErasureRow(RowView row) {
   if (!IsErasureRow(row)) return std::nullopt;
   const RowFields fields = row.DecodeFields();
-  const std::string_view digest = fields.strings[kDigestField];
-  if (digest.size() != 2 * kHexWordSize) return std::nullopt;
-  const auto* const kind = std::ranges::find(kKindNames, fields.strings[kKindField]);
-  const auto high = ParseHex64(digest.substr(0, kHexWordSize));
-  const auto low = ParseHex64(digest.substr(kHexWordSize));
+  const auto kind = ParseErasureKind(fields.strings[kKindField]);
+  const auto digest = ParseEventDigest(fields.strings[kDigestField]);
   Erasure erasure{.shipment_id = fields.shipment_id};
-  if (kind == kKindNames.end() || !high || !low ||
+  if (!kind || !digest ||
       !ParseIntegers(
           fields.strings[kNumbersField],
           {&erasure.time_range.first, &erasure.time_range.last, &erasure.order_version})) {
     return std::nullopt;
   }
-  erasure.kind = Erasure::Kind(kind - kKindNames.begin());
-  erasure.event_digest = {*high, *low};
+  erasure.kind = *kind;
+  erasure.event_digest = *digest;
   return erasure;
 }
 

@@ -33,6 +33,13 @@ struct Erasure {
             event.ComputeTieBreaker()};
   }
 
+  static Erasure MakeReorder(RowView event, uint64_t order_version) {
+    Erasure reorder = MakeRetraction(event);
+    reorder.kind = Kind::kReorder;
+    reorder.order_version = int64_t(order_version);
+    return reorder;
+  }
+
   Kind kind = Kind::kErase;
   std::string_view shipment_id;
   TimeRange time_range;
@@ -45,8 +52,10 @@ struct Erasure {
 inline bool IsErasureRow(RowView row) { return row.GetTime() == kErasureTime; }
 
 std::string_view GetErasureKindName(Erasure::Kind kind);
+std::optional<Erasure::Kind> ParseErasureKind(std::string_view name);
 // 32 hexadecimal digits.
 std::string FormatEventDigest(Fingerprint digest);
+std::optional<Fingerprint> ParseEventDigest(std::string_view text);
 
 // Equal erasures have equal rows.
 void AppendErasureRow(const Erasure& erasure, std::string& rows);

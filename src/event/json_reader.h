@@ -63,14 +63,20 @@ class JsonReader {
     return OkStatus();
   }
 
+  // Sets text to the object value as it is spelled, without validating it.
+  static Status ReadObjectText(JsonValue& value, std::string_view& text) {
+    simdjson::ondemand::object object;
+    if (value.handle.get_object().get(object) || object.raw_json().get(text)) {
+      return MakeTypeError("an object", value);
+    }
+    return OkStatus();
+  }
+
   // Appends the text of each object in the array value, and a newline. No number loses a digit.
   Status AppendObjectLines(JsonValue& value, std::string& lines) {
     return ReadElements(value, [&lines](JsonValue& element) {
-      simdjson::ondemand::object object;
       std::string_view text;
-      if (element.handle.get_object().get(object) || object.raw_json().get(text)) {
-        return MakeTypeError("an object", element);
-      }
+      RETURN_IF_ERROR(ReadObjectText(element, text));
       lines.append(text).push_back('\n');
       return OkStatus();
     });

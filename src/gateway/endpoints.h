@@ -50,6 +50,7 @@ EndpointResult DescribeRouting(EndpointCall& call);
 EndpointResult EraseShipments(EndpointCall& call);
 EndpointResult PurgeErasedEvents(EndpointCall& call);
 EndpointResult ReadChanges(EndpointCall& call);
+EndpointResult ApplyChanges(EndpointCall& call);
 EndpointResult DescribeCluster(EndpointCall& call);
 EndpointResult ReadNodeMetrics(EndpointCall& call);
 EndpointResult ReadClusterMetrics(EndpointCall& call);

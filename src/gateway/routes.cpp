@@ -26,6 +26,7 @@ constexpr std::string_view kExportParameters[] = {"token",  "consistency", "from
                                                   "cursor", "timezone",    "partition"};
 constexpr std::string_view kChangesParameters[] = {"cursor", "start", "limit", "wait_ms",
                                                    "partition"};
+constexpr std::string_view kPageParameters[] = {"next_cursor", "has_more"};  // Both are ignored.
 constexpr std::string_view kEraseParameters[] = {"from", "to", "timezone", "dry_run"};
 constexpr std::string_view kJobParameters[] = {"job"};
 constexpr std::string_view kClusterParameters[] = {"history"};
@@ -66,6 +67,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/export", "", kRead, ExportEvents, kExportParameters, {}},
     {"GET", "/v1/routing", "", kRead, DescribeRouting, {}, {}},
     {"GET", "/v1/changes", "", kRead, ReadChanges, kChangesParameters, {}},
+    {"POST", "/v1/changes", "", kAdmin, ApplyChanges, kPageParameters, kJsonMediaTypes},
     {"POST", "/v1/shipments/erase", "", kAdmin, EraseShipments, kEraseParameters, kJsonMediaTypes},
     {"POST", kRetractPath, "", kAdmin, IngestEvents, kIngestParameters, kBatchMediaTypes},
     {"POST", "/v1/erasures/purge", "", kAdmin, PurgeErasedEvents, kJobParameters, kJsonMediaTypes},

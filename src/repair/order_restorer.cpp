@@ -44,10 +44,7 @@ ReinsertedRows MakeReorderRows(std::span<const RowView> rows,
   for (const RowView row : rows) {
     const auto found = order_versions.find({row.GetHash(), row.ComputeDigest()});
     if (found == order_versions.end() || IsErasureRow(row)) continue;
-    Erasure reorder = Erasure::MakeRetraction(row);
-    reorder.kind = Erasure::Kind::kReorder;
-    reorder.order_version = int64_t(found->second);
-    AppendErasureRow(reorder, result.bytes);
+    AppendErasureRow(Erasure::MakeReorder(row, found->second), result.bytes);
     result.order_versions.push_back(kFirstClockOrder);
   }
   return result;

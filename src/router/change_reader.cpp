@@ -5,6 +5,7 @@
 
 #include "query/change_page.h"
 #include "query/query_limits.h"
+#include "router/order_comparison.h"
 #include "runtime/task_group.h"
 
 namespace waybill {
@@ -184,6 +185,19 @@ Task<StatusOr<FeedPage>> ChangeReader::ReadPage(FeedCursor& cursor, uint32_t max
                                           page->invalidation_reason.empty()));
   cursor.JoinEqualPositions();
   co_return page;
+}
+
+Task<StatusOr<std::string>> ChangeReader::MakeReorderRows(
+    std::string_view rows, std::span<const uint64_t> order_versions) {
+  const std::vector<RowView> views = SplitRows(rows);
+  CO_ASSIGN_OR_RETURN(const DigestSet digests,
+                      co_await FindRowsAboveOrder(reader_, topology_, views, order_versions));
+  std::string reorder_rows;
+  for (size_t index = 0; index < views.size() && !digests.empty(); ++index) {
+    if (IsErasureRow(views[index]) || !digests.contains(views[index].ComputeDigest())) continue;
+    AppendErasureRow(Erasure::MakeReorder(views[index], order_versions[index]), reorder_rows);
+  }
+  co_return reorder_rows;
 }
 
 }  // namespace waybill

@@ -1,6 +1,7 @@
 // Reads the change feed from all shards. See journal/change-feed.md.
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -43,6 +44,11 @@ class ChangeReader {
   // said that it has no change; if is_strong, as of the call. A page with rows hides the errors of
   // other shards. With a max_row_count of 0, it moves cursor past every change.
   Task<StatusOr<FeedPage>> ReadPage(FeedCursor& cursor, uint32_t max_row_count, bool is_strong);
+
+  // Returns the kReorder rows that give the stored copies of the events in rows their elements of
+  // order_versions, where those are lower.
+  Task<StatusOr<std::string>> MakeReorderRows(std::string_view rows,
+                                              std::span<const uint64_t> order_versions);
 
  private:
   class PageRead;

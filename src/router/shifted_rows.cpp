@@ -1,15 +1,12 @@
 #include "router/shifted_rows.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <cstring>
-#include <map>
 #include <set>
 
 #include "manifest/used_offsets.h"
 #include "part/row_order.h"
-#include "runtime/task_group.h"
+#include "router/order_comparison.h"
 
 namespace waybill {
 namespace {
@@ -19,49 +16,12 @@ constexpr size_t kMaxStepBytes = 2 * kMiB;
 // No stored row has an order version as low as this.
 constexpr uint64_t kLowestOrder = uint64_t{1} << 63;
 
-using DigestSet = absl::flat_hash_set<uint64_t>;
-
 // Earlier rules may have predicted any offset that the zone has had, or a summer time that it
 // lacks.
 std::set<int> ListEarlierOffsets(std::set<int> zone_offsets, int offset_seconds) {
   for (const int change : {-3600, -1800, 1800, 3600}) zone_offsets.insert(offset_seconds + change);
   zone_offsets.erase(offset_seconds);
   return zone_offsets;
-}
-
-Task<> AddRowsAboveOrder(ReplicaReader& reader, proto::CompareOrderRequest request,
-                         DigestSet& digests, Status& error) {
-  const HashRange hash_range = FromProto(request.hash_range());
-  const auto response =
-      co_await reader.ReadShard(kCompareOrderMethod, hash_range, std::move(request), kScanPolicy);
-  error.Update(response.status());
-  if (!response.ok()) co_return;
-  for (const proto::OrderChange& change : response->changes()) digests.insert(change.row_digest());
-}
-
-// Returns the digests of the rows that are stored with an order version above order_version.
-Task<StatusOr<DigestSet>> FindRowsAboveOrder(ReplicaReader& reader, const SharedTopology& topology,
-                                             std::span<const RowView> rows,
-                                             uint64_t order_version) {
-  while (true) {
-    std::map<size_t, proto::CompareOrderRequest> requests;
-    for (const RowView row : rows) {
-      proto::CompareOrderRequest& request = requests[topology->GetShardIndex(row.GetHash())];
-      request.mutable_rows()->append(row.GetBytes());
-      request.add_order_versions(order_version);
-    }
-    DigestSet digests;
-    Status error;
-    TaskGroup calls;
-    for (auto& [shard_index, request] : requests) {
-      *request.mutable_hash_range() = topology->GetMessage().shards(int(shard_index)).hash_range();
-      calls.Spawn(AddRowsAboveOrder(reader, std::move(request), digests, error));
-    }
-    co_await calls.WaitForAll();
-    if (IsMisrouted(error)) continue;  // A shard was split.
-    CO_RETURN_IF_ERROR(error);
-    co_return digests;
-  }
 }
 
 // Rows of the batch, each followed by its shifted copies.
@@ -90,8 +50,10 @@ void AddCandidates(const ShiftedRowSearch& search, const std::set<int>& zone_off
 Task<Status> AddShiftedTimes(ReplicaReader& reader, const SharedTopology& topology,
                              Candidates candidates, TimeCover& times) {
   const std::vector<RowView> rows = SplitRows(candidates.rows);
-  CO_ASSIGN_OR_RETURN(const DigestSet stored,
-                      co_await FindRowsAboveOrder(reader, topology, rows, kLowestOrder));
+  CO_ASSIGN_OR_RETURN(
+      const DigestSet stored,
+      co_await FindRowsAboveOrder(reader, topology, rows,
+                                  std::vector<uint64_t>(rows.size(), kLowestOrder)));
   std::vector<RowView> stored_copies;
   std::vector<int64_t> row_times;  // For each of stored_copies.
   auto next_row = rows.begin();
@@ -104,9 +66,10 @@ Task<Status> AddShiftedTimes(ReplicaReader& reader, const SharedTopology& topolo
       row_times.push_back(row.GetTime());
     }
   }
-  CO_ASSIGN_OR_RETURN(
-      const DigestSet recorded,
-      co_await FindRowsAboveOrder(reader, topology, stored_copies, kFirstClockOrder - 1));
+  CO_ASSIGN_OR_RETURN(const DigestSet recorded,
+                      co_await FindRowsAboveOrder(
+                          reader, topology, stored_copies,
+                          std::vector<uint64_t>(stored_copies.size(), kFirstClockOrder - 1)));
   for (size_t index = 0; index < stored_copies.size(); ++index) {
     if (!recorded.contains(stored_copies[index].ComputeDigest())) times.AddTime(row_times[index]);
   }

@@ -213,7 +213,8 @@ def call_erasure_routes(client):
     client.call("POST /v1/events/retract", [event])
     assert client.call("POST /v1/events", event)["erased"]
     client.call("POST /v1/erasures/purge", {})
-    client.call("GET /v1/changes", start="oldest")
+    page = client.call("GET /v1/changes", start="oldest")
+    assert client.call("POST /v1/changes", page)["duplicates"] == len(page["changes"])
 
 
 def call_repair_routes(client, cluster):

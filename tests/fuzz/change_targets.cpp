@@ -1,4 +1,4 @@
-// The rows of erasures, and the cursors of the change feed.
+// The rows of erasures, and the cursors and pages of the change feed.
 #include <absl/strings/escaping.h>
 
 #include "common/bytes.h"
@@ -6,6 +6,7 @@
 #include "event/erasure.h"
 #include "fuzz/fuzz_target.h"
 #include "gateway/feed_cursor.h"
+#include "gateway/json/change_json.h"
 #include "manifest/manifest.h"
 
 namespace waybill {
@@ -63,10 +64,36 @@ std::vector<std::string> MakeFeedCursorSeeds() {
   return {bytes.substr(sizeof(uint32_t))};
 }
 
+std::string RenderChangePage(const ParsedChanges& changes) {
+  std::string json = R"({"changes":[)";
+  for (size_t index = 0; const RowView row : SplitRows(changes.rows)) {
+    if (index > 0) json += ',';
+    AppendChangeJson(row, changes.order_versions.at(index++), json);
+  }
+  return json + "]}";
+}
+
+bool FuzzChangePage(std::string_view input) {
+  const auto changes = ParseChangePage(input, kNoCutoff);
+  if (!changes.ok()) return false;
+  const ParsedChanges copy = ParseChangePage(RenderChangePage(*changes), kNoCutoff).value();
+  WAYBILL_CHECK(copy.rows == changes->rows && copy.order_versions == changes->order_versions);
+  return true;
+}
+
+std::vector<std::string> MakeChangePageSeeds() {
+  const std::string event_row = MakeSampleRows(1);
+  std::string rows = event_row + MakeRetractionRows(event_row);
+  AppendErasureRow(Erasure::MakeReorder(RowView(event_row.data()), 3), rows);
+  AppendErasureRow({.shipment_id = "S1", .time_range = {1, 7}}, rows);
+  return {RenderChangePage({rows, std::vector<uint64_t>(SplitRows(rows).size(), 5)})};
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> ListChangeTargets() {
   return {{"erasure_row", FuzzErasureRow, MakeErasureRowSeeds},
+          {"change_page", FuzzChangePage, MakeChangePageSeeds},
           {"feed_cursor", FuzzFeedCursor, MakeFeedCursorSeeds}};
 }
 

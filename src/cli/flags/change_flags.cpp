@@ -1,6 +1,7 @@
-// The flags of the commands that follow, erase and retract events.
+// The flags of the commands that follow, mirror, erase and retract events.
 #include "cli/client/changes.h"
 #include "cli/client/erasure_commands.h"
+#include "cli/client/mirror.h"
 #include "cli/flags/client_command.h"
 #include "cli/flags/ingest_flags.h"
 
@@ -23,6 +24,25 @@ void AddChangesCommand(CommandSet& commands) {
   command.add_option("--start", options.start, "Where to start without a saved cursor")
       ->check(CLI::IsMember({"oldest", "now"}))
       ->capture_default_str();
+  AddPartitionFlag(command, options.partition);
+}
+
+void AddMirrorCommand(CommandSet& commands) {
+  auto& options = commands.CreateOptions<MirrorOptions>();
+  CLI::App& command = AddClientCommand(commands, "mirror", "Keep a cluster equal to another one",
+                                       options, RunMirror);
+  AddListFlag(command, "--source", options.source.endpoints, "Node URLs of the cluster to copy")
+      ->required();
+  command.add_option("--source-ca-file", options.source.ca_path,
+                     "CAs to trust for the source; by default, WAYBILL_CA_FILE or the system's");
+  AddApiKeyFlag(command, options.source.api_key, "--source-api-key-file")
+      ->description("File with a read key of the source; by default, WAYBILL_API_KEY");
+  command
+      .add_option("--cursor-file", options.cursor_path,
+                  "Continue from the cursor in this file, and save it after each page")
+      ->check(CheckNotEmpty)
+      ->required();
+  command.add_flag("--once", options.should_end, "End once the target has caught up");
   AddPartitionFlag(command, options.partition);
 }
 
@@ -57,6 +77,7 @@ void AddRetractCommand(CommandSet& commands) {
 
 void AddChangeCommands(CommandSet& commands) {
   AddChangesCommand(commands);
+  AddMirrorCommand(commands);
   AddEraseCommand(commands);
   AddRetractCommand(commands);
 }

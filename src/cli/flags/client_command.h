@@ -5,8 +5,9 @@
 
 namespace waybill {
 
-// Adds --api-key-file. The file is read once, so it may be a pipe.
-void AddApiKeyFlag(CLI::App& command, std::string& key_text);
+// The file is read once, so it may be a pipe.
+CLI::Option* AddApiKeyFlag(CLI::App& command, std::string& key_text,
+                           const std::string& name = "--api-key-file");
 
 void AddTieOrderFlag(CLI::App& command, std::string& tie_order);
 

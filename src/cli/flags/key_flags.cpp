@@ -13,15 +13,14 @@ void AddTieOrderFlag(CLI::App& command, std::string& tie_order) {
       ->check(CLI::IsMember({"restored-first", "stored-first"}));
 }
 
-void AddApiKeyFlag(CLI::App& command, std::string& key_text) {
-  const auto read_file = [&key_text](const std::string& path) {
+CLI::Option* AddApiKeyFlag(CLI::App& command, std::string& key_text, const std::string& name) {
+  const auto read_file = [&key_text, name](const std::string& path) {
     const StatusOr<std::string> text = ReadKeyFile(path);
-    if (!text.ok())
-      throw CLI::ValidationError("--api-key-file", std::string(GetMessage(text.status())));
+    if (!text.ok()) throw CLI::ValidationError(name, std::string(GetMessage(text.status())));
     key_text = *text;
   };
-  command.add_option_function<std::string>(
-      "--api-key-file", read_file,
+  return command.add_option_function<std::string>(
+      name, read_file,
       "File with an API key; by default, the admin key of --dir, or WAYBILL_API_KEY");
 }
 

@@ -23,6 +23,8 @@ bool IsAudited(const Route& route) {
 
 void LogAuditedRequest(const ServerRequest& request, const Route& route, const proto::ApiKey* key,
                        bool is_allowed) {
+  // A mirror sends many pages a second, so the handler logs only their erasures.
+  if (is_allowed && route.handler == ApplyChanges) return;
   const LogMessage message = route.handler == ExportEvents  ? kExportMessage
                              : route.handler == QueryEvents ? kQueryMessage
                                                             : kAdminMessage;

@@ -1,10 +1,14 @@
-// The change feed.
+// Reads the change feed, and applies its pages to another cluster.
+#include <nlohmann/json.hpp>
+
+#include "common/log.h"
 #include "event/erasure.h"
-#include "event/event_renderer.h"
-#include "event/json_text.h"
 #include "event/timestamp.h"
+#include "gateway/auth/access_policy.h"
+#include "gateway/cursor.h"
 #include "gateway/endpoints.h"
 #include "gateway/feed_cursor.h"
+#include "gateway/json/change_json.h"
 #include "gateway/partition.h"
 #include "gateway/read_request.h"
 #include "query/change_page.h"
@@ -14,45 +18,15 @@ namespace waybill {
 namespace {
 
 constexpr uint32_t kDefaultChangeLimit = 1'000;
-constexpr uint32_t kMaxChangeLimit = 10'000;
 constexpr uint32_t kMaxWaitMilliseconds = 30'000;
 constexpr Backoff kPollBackoff(10ms, 100ms);
 // An empty page covers every write that was acknowledged this long before the reply.
 constexpr Duration kMaxEmptyPageAge = 900ms;
 constexpr int kMaxSlowReadCount = 3;
 constexpr size_t kMaxInlineRenderBytes = 64 * kKiB;
-
-// Such texts sort as the signed versions do.
-void AppendOrder(uint64_t order_version, std::string& json) {
-  fmt::format_to(std::back_inserter(json), R"(,"order":"{:016x}")",
-                 order_version ^ uint64_t{1} << 63);
-}
-
-void AppendDigest(Fingerprint digest, std::string& json) {
-  json += R"(,"event_digest":")";
-  json += FormatEventDigest(digest);
-  json += '"';
-}
-
-void AppendTime(std::string_view name, int64_t time_us, std::string& json) {
-  fmt::format_to(std::back_inserter(json), R"(,"{}":"{}")", name, FormatTimestamp(time_us));
-}
-
-void AppendErasure(const Erasure& erasure, std::string& json) {
-  fmt::format_to(std::back_inserter(json), R"({{"type":"{}","shipment_id":)",
-                 GetErasureKindName(erasure.kind));
-  AppendJsonString(erasure.shipment_id, json);
-  if (erasure.kind == Erasure::Kind::kErase) {
-    if (erasure.time_range.first != TimeRange().first) {
-      AppendTime("from", erasure.time_range.first, json);
-    }
-    AppendTime("to", erasure.time_range.last + 1, json);
-  } else {
-    AppendTime("event_time", erasure.time_range.first, json);
-    AppendDigest(erasure.event_digest, json);
-  }
-  if (erasure.kind == Erasure::Kind::kReorder) AppendOrder(erasure.order_version, json);
-}
+// The source has checked "to" against its own clock.
+constexpr int64_t kMaxClockDifferenceUs = kMicrosecondsPerDay;
+constexpr LogMessage kErasureMessage("applying an erasure", /*is_audit=*/true);
 
 StatusOr<std::string> RenderPage(const FeedPage& page, std::string_view next_cursor) {
   constexpr size_t kOverheadPerRow = 320;
@@ -67,16 +41,7 @@ StatusOr<std::string> RenderPage(const FeedPage& page, std::string_view next_cur
     }
     for (int index = 0; const RowView row : rows) {
       if (json.back() != '[') json += ',';
-      const uint64_t order_version = chunk.order_versions(index++);
-      if (const std::optional<Erasure> erasure = ParseErasureRow(row)) {
-        AppendErasure(*erasure, json);
-      } else {
-        json += R"({"type":"event","event":)";
-        AppendEventJson(row, json);
-        AppendDigest(row.ComputeTieBreaker(), json);
-        AppendOrder(order_version, json);
-      }
-      json += '}';
+      AppendChangeJson(row, chunk.order_versions(index++), json);
     }
   }
   fmt::format_to(std::back_inserter(json),
@@ -117,12 +82,69 @@ Task<StatusOr<FeedPage>> WaitForChanges(EndpointCall& call, FeedCursor& cursor, 
                       kMaxEmptyPageAge / 1ms);
 }
 
+Status CheckAndLogErasures(const EndpointCall& call, std::string_view rows) {
+  const proto::ApiKey* const key = FindRequestKey(call.request, call.router.GetTopology().get());
+  for (const RowView row : SplitRows(rows)) {
+    const std::optional<Erasure> erasure = ParseErasureRow(row);
+    if (!erasure || erasure->kind == Erasure::Kind::kReorder) continue;
+    const std::string to_text = FormatTimestamp(erasure->time_range.last + 1);
+    if (erasure->kind == Erasure::Kind::kErase &&
+        erasure->time_range.last > call.runtime.clock.GetWallTimeUs() + kMaxClockDifferenceUs) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       R"(an erasure's "to" ({}) is over a day after this node's time)", to_text);
+    }
+    LogInfo(kErasureMessage,
+            {{"type", GetErasureKindName(erasure->kind)},
+             {"shipment_id", erasure->shipment_id},
+             {"to", to_text},
+             {"key_id", key != nullptr ? FormatKeyId(GetKeyId(key->digest())) : ""}});
+  }
+  return OkStatus();
+}
+
+// Erasures and reorders commute with inserts, so one write has the effect of the page's order.
+Task<StatusOr<WriteResult>> WriteChanges(Router& router, const ParsedChanges& changes) {
+  if (changes.rows.empty()) co_return WriteResult();
+  WriteResult result = co_await router.WriteRows(changes.rows, changes.order_versions);
+  CO_RETURN_IF_ERROR(result.error);
+  if (result.duplicate_count == 0) co_return result;
+  // A client may have sent an event to both clusters. The lower order version wins.
+  CO_ASSIGN_OR_RETURN(std::string reorder_rows, co_await router.GetChangeReader().MakeReorderRows(
+                                                    changes.rows, changes.order_versions));
+  if (reorder_rows.empty()) co_return result;
+  WriteResult reorder_result = co_await router.WriteRows(std::move(reorder_rows));
+  CO_RETURN_IF_ERROR(reorder_result.error);
+  reorder_result.inserted_count = reorder_result.duplicate_count = 0;
+  result.AddResult(reorder_result);
+  co_return result;
+}
+
 }  // namespace
+
+EndpointResult ApplyChanges(EndpointCall& call) {
+  CO_RETURN_IF_ERROR(call.router.GetTopology()->CheckFeature(kChangeFeedFeature));
+  // The job may outlive a cancelled request, and so must the body's reservation.
+  const auto reservation = std::make_shared<Reservation>(std::move(call.request.body_reservation));
+  auto parse = [body = std::move(call.request.body), reservation,
+                cutoff_us = call.router.GetTopology()->GetCutoff()] {
+    return ParseChangePage(body, cutoff_us);
+  };
+  CO_ASSIGN_OR_RETURN(const ParsedChanges changes,
+                      co_await RunOnWorker(call.runtime.workers, Lane::kCompute, std::move(parse)));
+  CO_RETURN_IF_ERROR(CheckAndLogErasures(call, changes.rows));
+  CO_ASSIGN_OR_RETURN(const WriteResult result, co_await WriteChanges(call.router, changes));
+  co_return MakeJsonResponse(
+      {{"inserted", result.inserted_count},
+       {"duplicates", result.duplicate_count},
+       {"expired", changes.expired_count},
+       {"token", FormatToken(call.cluster_id, result.token_index, result.token_history_id)},
+       {"cluster_id", fmt::format("{:016x}", call.cluster_id)}});
+}
 
 EndpointResult ReadChanges(EndpointCall& call) {
   const Parameters& parameters = call.parameters;
   CO_RETURN_IF_ERROR(call.router.GetTopology()->CheckFeature(kChangeFeedFeature));
-  CO_ASSIGN_OR_RETURN(const auto limit, parameters.GetInteger("limit", 1, kMaxChangeLimit));
+  CO_ASSIGN_OR_RETURN(const auto limit, parameters.GetInteger("limit", 1, kMaxChangeCount));
   CO_ASSIGN_OR_RETURN(const auto wait_ms,
                       parameters.GetInteger("wait_ms", 0, kMaxWaitMilliseconds));
   CO_ASSIGN_OR_RETURN(const bool starts_now, parameters.GetChoice("start", {"oldest", "now"}));

@@ -80,10 +80,7 @@ void AbandonRestore(SimulationRun& run, const CopiedEvents& copies) {
   std::string rows;
   for (const auto& [row, version] : copies) {
     if (IsErasureRow(row) || run.random.DrawBool(0.5)) continue;
-    Erasure reorder = Erasure::MakeRetraction(row);
-    reorder.kind = Erasure::Kind::kReorder;
-    reorder.order_version = int64_t(version);
-    AppendErasureRow(reorder, rows);
+    AppendErasureRow(Erasure::MakeReorder(row, version), rows);
   }
   if (rows.empty()) return;
   run.RequireSuccess("reorder", [&] { return WriteRows(run, rows); });

@@ -104,10 +104,7 @@ TEST_F(RowStampTest, ReorderRowLowersTheOrderVersionInEveryScanAndInAMerge) {
   const RowList rows = MakeShipmentRows(kRowCount, 9);
   std::string reorder_rows;
   for (const auto [row_index, order_version] : {std::pair{0, 4}, {0, -2}, {2, 5}, {7, 8}}) {
-    Erasure reorder = Erasure::MakeRetraction(GetView(rows[row_index]));
-    reorder.kind = Erasure::Kind::kReorder;
-    reorder.order_version = order_version;
-    AppendErasureRow(reorder, reorder_rows);
+    AppendErasureRow(Erasure::MakeReorder(GetView(rows[row_index]), order_version), reorder_rows);
   }
   ErasureRun::Builder builder;
   for (const RowView row : SplitRows(reorder_rows)) builder.AddRow({row, {.commit_version = 10}});
