@@ -23,33 +23,26 @@ int64_t SystemClock::GetWallTimeUs() const {
 TimerId SystemClock::StartTimer(TimePoint deadline, Callback callback) {
   // Orders a timer that is already overdue behind those that the current event is running.
   const TimerId timer{std::max(deadline, last_run_time_), ++last_sequence_};
-  // A request's timers are usually the earliest, and the hint spares them the cold path from the
-  // root.
-  callbacks_.emplace_hint(callbacks_.begin(), timer, std::move(callback));
+  timers_.InsertTimer(timer, std::move(callback));
   return timer;
 }
 
+// The callback is destroyed after its removal, because its captures may cancel other timers.
 void SystemClock::CancelTimer(TimerId timer) {
-  // The callback is destroyed after its removal, because its captures may cancel other timers.
-  const bool is_first = !callbacks_.empty() && callbacks_.begin()->first == timer;
-  const auto entry = is_first ? callbacks_.extract(callbacks_.begin()) : callbacks_.extract(timer);
-}
-
-TimePoint SystemClock::GetNextDeadline() const {
-  return callbacks_.empty() ? TimePoint::max() : callbacks_.begin()->first.deadline;
+  if (timer.sequence != 0) timers_.ExtractTimer(timer);
 }
 
 void SystemClock::RunDueTimers() {
   last_run_time_ = GetTime();
   // A timer that a callback starts waits for the next event, so that it cannot starve the sockets.
   const uint64_t last_due_sequence = last_sequence_;
-  while (!callbacks_.empty()) {
-    const TimerId timer = callbacks_.begin()->first;
+  while (true) {
+    const TimerId timer = timers_.FindFirstTimer();
     if (timer.deadline > last_run_time_ || timer.sequence > last_due_sequence) break;
     // A later timer may have been overdue when it was started.
     if (timer.sequence <= last_waiting_sequence_)
       timer_delays_.Record(last_run_time_ - timer.deadline);
-    callbacks_.extract(callbacks_.begin()).mapped()();
+    timers_.ExtractTimer(timer)();
     RunReadyCoroutines();
   }
   last_waiting_sequence_ = last_sequence_;

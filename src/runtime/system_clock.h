@@ -1,10 +1,9 @@
 // Internal to EventLoop.
 #pragma once
 
-#include <map>
-
 #include "common/latency_histogram.h"
 #include "runtime/clock.h"
+#include "runtime/timer_queue.h"
 
 namespace waybill::internal {
 
@@ -19,7 +18,7 @@ class SystemClock final : public Clock {
   void CancelTimer(TimerId timer) override;
 
   // TimePoint::max() if there is no timer.
-  TimePoint GetNextDeadline() const;
+  TimePoint GetNextDeadline() const { return timers_.FindFirstTimer().deadline; }
   void RunDueTimers();
   // How late each timer that had to wait has run.
   const LatencyHistogram& GetTimerDelays() const { return timer_delays_; }
@@ -27,8 +26,8 @@ class SystemClock final : public Clock {
  private:
   TimePoint last_run_time_;
   uint64_t last_sequence_ = 0;
-  std::map<TimerId, Callback> callbacks_;
   uint64_t last_waiting_sequence_ = 0;  // last_sequence_ at the end of RunDueTimers.
+  TimerQueue timers_;
   LatencyHistogram timer_delays_;
 };
 
