@@ -5,6 +5,7 @@ endif()
 project(Waybill VERSION 4.0.0 LANGUAGES CXX)
 
 option(WAYBILL_BUILD_TESTS "Build the tests and micro-benchmarks" ON)
+option(WAYBILL_USE_PROFILE "Optimize with cmake/profile.tar.xz, if the compiler is clang 19" ON)
 set(WAYBILL_SANITIZERS "" CACHE STRING "Value of -fsanitize=, for example address,undefined")
 
 if(NOT CMAKE_BUILD_TYPE)
@@ -31,6 +32,7 @@ endif()
 
 include(cmake/dependencies.cmake)
 include(cmake/precompiled_headers.cmake)
+include(cmake/profile.cmake)
 include(cmake/targets.cmake)
 
 add_subdirectory(proto)

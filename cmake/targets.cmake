@@ -6,6 +6,7 @@ function(waybill_add_layer name)
   add_library(waybill_${name} STATIC ${sources})
   target_include_directories(waybill_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(waybill_${name} PUBLIC ${ARGN})
+  target_compile_options(waybill_${name} PRIVATE ${WAYBILL_PROFILE_OPTIONS})
   waybill_precompile_headers(waybill_${name} ${CMAKE_CURRENT_SOURCE_DIR})
 endfunction()
 
