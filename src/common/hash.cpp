@@ -12,8 +12,9 @@ namespace waybill {
 
 uint64_t ComputeChecksum(std::string_view bytes, uint64_t seed) {
 #ifdef __x86_64__
-  // The inline code uses only SSE2. The library selects the widest vectors of the processor.
-  constexpr size_t kMinDispatchSize = 1024;
+  // The inline code uses only SSE2. The library selects the widest vectors of the processor, but
+  // its pages are cold after a wake-up.
+  constexpr size_t kMinDispatchSize = 8192;
   if (bytes.size() >= kMinDispatchSize)
     return XXH3_64bits_withSeed_dispatch(bytes.data(), bytes.size(), seed);
 #endif

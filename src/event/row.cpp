@@ -91,7 +91,9 @@ void AppendRow(const RowFields& fields, std::string& rows) {
 }
 
 StatusOr<std::vector<RowView>> ParseRows(std::string_view rows) {
+  constexpr size_t kTypicalRowSize = 128;
   std::vector<RowView> views;
+  views.reserve(rows.size() / kTypicalRowSize);
   for (std::string_view remaining = rows; !remaining.empty();) {
     const auto size = ByteReader(remaining).ReadValue<uint32_t>();
     if (size > remaining.size() || !IsWellFormed(remaining.substr(0, size))) {

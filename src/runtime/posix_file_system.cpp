@@ -158,17 +158,18 @@ class BufferedFile : public File {
   StatusOr<size_t> ReadOnce(uint64_t offset, std::span<char> output, ReadMode mode) const {
     std::optional<internal::ReadPriority::ReadSlot> slot;
     std::optional<PendingDiskCall> call;
+    TimePoint start_time;
     if (mode == ReadMode::kBlocking) {
       slot.emplace();
       call.emplace("read", path_);
+      start_time = std::chrono::steady_clock::now();
     }
     const iovec buffer{output.data(), output.size()};
     const int flags = mode == ReadMode::kCachedOnly ? RWF_NOWAIT : 0;
-    const auto start_time = std::chrono::steady_clock::now();
     const ssize_t size =
         TEMP_FAILURE_RETRY(preadv2(descriptor_.Get(), &buffer, 1, off_t(offset), flags));
     if (size >= 0) {
-      RecordReadLatency(std::chrono::steady_clock::now() - start_time);
+      if (call) RecordReadLatency(std::chrono::steady_clock::now() - start_time);
       return size_t(size);
     }
     // EOPNOTSUPP: this file system cannot promise not to block.
