@@ -24,7 +24,7 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-from harness.api import build_timeline_path
+from harness.api import Response
 from harness.cluster import Cluster
 from harness.operations import add_node, cancel_operation, submit_operation
 from harness.rack_restart import run_generator
@@ -44,7 +44,7 @@ from scenario import (
 MEGABYTE = 10**6
 CASE_REQUEST_COUNT = 200
 LOOKUP_TIMEOUT_SECONDS = 3
-QUERY_TIMEOUT_MS = 10_000
+QUERY_TIMEOUT_MS = 15_000
 INDEX_TIMEOUT_SECONDS = 1800
 FULL_DAY_EVENT_COUNT = 900_000_000
 PHASES = ("lookups", "orders", "aggregate", "load", "seed", "restore")
@@ -105,7 +105,7 @@ class ColdLookups:
         reader, writer = await asyncio.open_connection(address.hostname, address.port)
         with contextlib.closing(writer):
             writer.write(
-                f"GET {build_timeline_path(shipment_id)} HTTP/1.1\r\n"
+                f"GET /v1/shipments/{shipment_id}/events HTTP/1.1\r\n"
                 f"Host: {address.netloc}\r\nConnection: close\r\n\r\n".encode()
             )
             return await reader.read()
@@ -142,13 +142,14 @@ class LargeReplica:
         start_time = time.monotonic()
         data = run_generator(self.cluster, "--history", arguments.days, arguments.rows_per_day)
         self.row_count = data.row_count
-        self.timelines = sorted(data.timelines[0], key=lambda events: events[-1]["event_time"])
+        self.timelines = sorted(data.timelines[0], key=lambda events: str(events[-1]["event_time"]))
         gc.freeze()
         self.nodes = list(self.cluster.list_processes("node"))
         self.apis = [self.cluster.get_api(name) for name in self.nodes]
         [shard] = self.cluster.get_status()["shards"]
         self.shard_id, self.byte_count = shard["id"], shard["bytes"]
         self.limits: list[NodeLimits] = []
+        self.is_seeded = False
         print_figures(
             "data",
             events=self.row_count,
@@ -165,9 +166,9 @@ class LargeReplica:
         start_time = time.monotonic()
         self.cluster.run_command("index", "add", "order_number")
 
-        def find_built_index(position: int) -> Result | None:
-            index = self.cluster.run_json_command("index", "list")["indexes"][position]
-            return index if index["state"] == "ready" and index["indexed_percent"] == 100 else None
+        def find_built_index(position: int) -> Result:
+            index: Result = self.cluster.run_json_command("index", "list")["indexes"][position]
+            return index if index["state"] == "ready" and index["indexed_percent"] == 100 else {}
 
         for position in (0, 1):
             index = wait_until(
@@ -230,21 +231,22 @@ class LargeReplica:
 
     def read_timeline(self, timeline: Timeline) -> None:
         shipment_id = timeline[0]["shipment_id"] if timeline else f"S{random.getrandbits(60)}"
-        response = random.choice(self.apis).get_response(build_timeline_path(shipment_id))
+        response = random.choice(self.apis).get_response(f"/v1/shipments/{shipment_id}/events")
         check_answer(response.parse_json()["events"], timeline)
 
     def resend_event(self, timeline: Timeline) -> None:
         check_answer(random.choice(self.apis).save_events(timeline)["duplicates"], len(timeline))
 
+    def send_query(self, query: Result) -> Response:
+        body = json.dumps({**query, "timeout_ms": QUERY_TIMEOUT_MS})
+        headers = {"Content-Type": "application/json"}
+        return random.choice(self.apis).send_request("POST", "/v1/query", body, headers)
+
     def find_order(self, timeline: Timeline) -> None:
         value = timeline[0]["order_number"] if timeline else f"PO-{random.getrandbits(60)}x"
-        query = {"where": {"order_number": value}, "timeout_ms": QUERY_TIMEOUT_MS}
-        headers = {"Content-Type": "application/json"}
-        response = random.choice(self.apis).send_request(
-            "POST", "/v1/query", json.dumps(query), headers
-        )
+        response = self.send_query({"where": {"order_number": value}})
         if response.status_code == 200:
-            check_answer(response.parse_json()["events"], timeline)
+            check_answer(json.loads(response.body)["events"], timeline)
         else:
             print_figures("order query", status=response.status_code)
 
@@ -279,7 +281,7 @@ class LargeReplica:
                 )
                 first_age = random.randint(day_count + 4, self.arguments.days)
                 ages = {"from": first_age, "to": first_age - day_count}
-                query = {
+                query: Result = {
                     "group_by": ["status", "hour"],
                     "aggregates": ["count", "avg:weight_kg"],
                     **{
@@ -288,7 +290,7 @@ class LargeReplica:
                     },
                 }
                 start_time = time.monotonic()
-                rows = self.apis[0].run_query("/v1/query", query).parse_json()["rows"]
+                rows = json.loads(self.send_query(query).body)["rows"]
                 row_count = day_count * self.arguments.rows_per_day
                 day_share = row_count / FULL_DAY_EVENT_COUNT
                 day_seconds.append(round((time.monotonic() - start_time) / day_share))
@@ -358,13 +360,11 @@ class LargeReplica:
                 seconds=round(seconds),
                 mb_per_second=round(operation["copied_bytes"] / MEGABYTE / seconds),
             )
-            if operation["state"] == "done":
-                self.seeded_node = name
+            self.is_seeded = operation["state"] == "done"
 
-        self.seeded_node: str | None = None
         with self.limit_nodes([name]):
             self.run_load("seeding", True, seed_seconds + 10, Step(2, "seed", seed_replica))
-        if self.seeded_node:
+        if self.is_seeded:
             # A node prefers its own replica.
             api = self.cluster.get_api(name)
             for timeline in self.sample_timelines():

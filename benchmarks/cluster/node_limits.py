@@ -14,7 +14,7 @@ UNLIMITED_IOPS = 10_000_000
 
 def find_own_group(controller: str) -> Path:
     [name] = re.findall(rf":{controller}:/(.*)", Path("/proc/self/cgroup").read_text())
-    return CGROUP_ROOT / controller / name
+    return CGROUP_ROOT / controller / str(name)
 
 
 class NodeLimits:

@@ -60,13 +60,30 @@ StatusOr<IndexCatalog> DecodeCatalog(std::string_view bytes) {
   return catalog;
 }
 
+void AppendRun(std::vector<CatalogRun>& runs, CatalogRun run) {
+  const uint64_t max_resident_bytes = GetMaxResidentBytes(runs);
+  for (CatalogRun& earlier : runs) {
+    // Merging a large run would not have spared the small ones.
+    if (run.info.byte_count > max_resident_bytes || earlier.info.byte_count <= max_resident_bytes) {
+      earlier.later_byte_count += run.info.byte_count;
+    }
+  }
+  runs.push_back(run);
+}
+
 size_t PlanRunMerge(std::span<const CatalogRun> runs, uint64_t live_row_count,
-                    size_t max_run_count) {
+                    RunMergePolicy policy) {
   uint64_t row_count = 0;
-  for (const CatalogRun& run : runs) row_count += run.row_count;
+  uint64_t remaining_byte_count = 0;
+  for (const CatalogRun& run : runs) {
+    row_count += run.row_count;
+    remaining_byte_count += run.info.byte_count;
+  }
   if (row_count > 2 * live_row_count) return 0;  // Most postings are obsolete.
   for (size_t index = 0; index + 1 < runs.size(); ++index) {
-    if (runs[index].later_byte_count >= runs[index].info.byte_count || index + 1 == max_run_count) {
+    remaining_byte_count -= runs[index].info.byte_count;
+    if (runs[index].later_byte_count >= policy.cost_ratio * runs[index].info.byte_count ||
+        (index + 1 == policy.max_run_count && remaining_byte_count > GetMaxResidentBytes(runs))) {
       return index;
     }
   }

@@ -43,10 +43,24 @@ std::string FormatRunFileName(uint64_t number);
 std::string EncodeCatalog(const IndexCatalog& catalog);
 StatusOr<IndexCatalog> DecodeCatalog(std::string_view bytes);
 
+// A later run of up to this size is kept in memory, so it costs a probe no read. Without such runs,
+// an index of 100 days would be written 2.3 times as often (journal/field-indexes.md).
+inline uint64_t GetMaxResidentBytes(std::span<const CatalogRun> runs) {
+  return runs.empty() ? 0 : runs.front().info.byte_count / 1024;
+}
+
+// Adds a run that has just been written.
+void AppendRun(std::vector<CatalogRun>& runs, CatalogRun run);
+
+struct RunMergePolicy {
+  size_t max_run_count = 0;  // Of the runs that are not in memory.
+  // A run is due once the later ones have cost this many times the written bytes of rewriting it.
+  // With 1, the total is within a constant factor of the least for max_run_count.
+  uint64_t cost_ratio = 1;
+};
+
 // Returns the index of the oldest run that should be merged with all later ones, or runs.size().
-// A run is due once the later ones have cost as many written bytes as rewriting it does, which
-// keeps the total within a constant factor of the least for max_run_count.
 size_t PlanRunMerge(std::span<const CatalogRun> runs, uint64_t live_row_count,
-                    size_t max_run_count);
+                    RunMergePolicy policy);
 
 }  // namespace waybill

@@ -24,9 +24,10 @@ StatusOr<LoadedIndex> ReadIndex(FileSystem& file_system, const std::string& dire
                      index.catalog.definition, kind.GetDefinition());
   }
   for (const CatalogRun& run : index.catalog.runs) {
-    ASSIGN_OR_RETURN(index.runs.emplace_back(),
-                     IndexRun::Open(file_system, JoinPath(directory, FormatRunFileName(run.number)),
-                                    kind.GetValueSize(), run.info));
+    ASSIGN_OR_RETURN(
+        index.runs.emplace_back(),
+        IndexRun::Open(file_system, JoinPath(directory, FormatRunFileName(run.number)),
+                       kind.GetValueSize(), run.info, GetMaxResidentBytes(index.catalog.runs)));
   }
   return index;
 }
@@ -41,7 +42,8 @@ struct RunJob {
     if (!info) return nullptr;
     builder.reset();
     RETURN_IF_ERROR(file_system.SyncDirectory(directory));
-    return IndexRun::Open(file_system, GetPath(), kind->GetValueSize(), *info);
+    return IndexRun::Open(file_system, GetPath(), kind->GetValueSize(), *info,
+                          input.max_resident_bytes);
   }
 
   Status CreateBuilder() {

@@ -23,6 +23,7 @@ struct RunInput {
   std::vector<NumberedPart> parts;
   std::vector<std::shared_ptr<const IndexRun>> runs;
   std::vector<IndexedPart> kept_parts;  // For IndexKind::CreateFilter.
+  uint64_t max_resident_bytes = 0;      // As in IndexRun::Open.
 };
 
 struct BuiltRun {

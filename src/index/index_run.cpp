@@ -12,8 +12,8 @@ namespace {
 // would hold little else at a retention of 400 days.
 constexpr size_t kTargetPageSize = 32 * kKiB;
 constexpr size_t kSequentialReadSize = 512 * kKiB;
-// Merging a byte of postings takes about as long as scanning this many bytes of a part.
-constexpr uint64_t kCostPerByte = 8;
+// Merging a posting takes about as long as scanning this many bytes of a part.
+constexpr uint64_t kCostPerPosting = 12;
 
 }  // namespace
 
@@ -25,8 +25,9 @@ class IndexRun::Source final : public PostingSource {
     postings.clear();
     if (next_page_index_ == run_.pages_.size()) return OkStatus();
     const PageReference page = run_.GetPage(next_page_index_++);
-    cost += kCostPerByte * page.size;
-    return run_.AnnotateError(DecodePage(page, postings));
+    const Status status = DecodePage(page, postings);
+    cost += page.size + kCostPerPosting * postings.size();
+    return run_.AnnotateError(status);
   }
 
  private:
@@ -50,7 +51,8 @@ class IndexRun::Source final : public PostingSource {
 };
 
 StatusOr<std::shared_ptr<const IndexRun>> IndexRun::Open(FileSystem& file_system, std::string path,
-                                                         size_t value_size, IndexRunInfo info) {
+                                                         size_t value_size, IndexRunInfo info,
+                                                         uint64_t max_resident_bytes) {
   auto run = std::make_shared<IndexRun>();
   run->file_system_ = &file_system;
   run->path_ = std::move(path);
@@ -69,6 +71,10 @@ StatusOr<std::shared_ptr<const IndexRun>> IndexRun::Open(FileSystem& file_system
   const PageReference list{byte_count - bytes.size(), bytes.size(), info.checksum};
   RETURN_IF_ERROR(run->file_->ReadAt(list.offset, bytes, ReadMode::kBlocking));
   RETURN_IF_ERROR(run->AnnotateError(VerifyPage(list, {bytes.data(), bytes.size()})));
+  if (byte_count <= max_resident_bytes) {
+    run->resident_bytes_.resize(byte_count);
+    RETURN_IF_ERROR(run->file_->ReadAt(0, run->resident_bytes_, ReadMode::kBlocking));
+  }
   return run;
 }
 
@@ -87,15 +93,22 @@ Status IndexRun::FindValues(uint64_t key, ReadMode mode, std::vector<IndexValue>
   const std::optional<PageReference> page = FindPage(key);
   if (!page) return OkStatus();
   const ScratchLease<ScratchBuffer> buffer;
-  const std::span output(buffer->Reserve(page->size), page->size);
-  const std::string_view bytes(output.data(), output.size());
-  Status status = file_->ReadAt(page->offset, output, mode);
+  std::string_view bytes;
+  Status status;
+  if (resident_bytes_.empty()) {
+    const std::span output(buffer->Reserve(page->size), page->size);
+    bytes = {output.data(), output.size()};
+    status = file_->ReadAt(page->offset, output, mode);
+  } else {
+    bytes = std::string_view(resident_bytes_).substr(page->offset, page->size);
+  }
   if (status.ok()) status = VerifyPage(*page, bytes);
   if (status.ok()) status = FindPageValues(bytes, value_size_, key, values);
   return AnnotateError(std::move(status));
 }
 
 void IndexRun::PrefetchKey(uint64_t key) const {
+  if (!resident_bytes_.empty()) return;
   if (const auto page = FindPage(key)) file_->Prefetch(page->offset, page->size);
 }
 

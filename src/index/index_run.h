@@ -29,9 +29,10 @@ struct IndexPageEntry {
 // Thread-safe. It keeps the page list in memory, so a probe takes one read.
 class IndexRun {
  public:
-  // Blocks.
+  // Blocks. A run of up to max_resident_bytes keeps its pages in memory too.
   static StatusOr<std::shared_ptr<const IndexRun>> Open(FileSystem& file_system, std::string path,
-                                                        size_t value_size, IndexRunInfo info);
+                                                        size_t value_size, IndexRunInfo info,
+                                                        uint64_t max_resident_bytes);
 
   const std::string& GetPath() const { return path_; }
   const IndexRunInfo& GetInfo() const { return info_; }
@@ -59,6 +60,7 @@ class IndexRun {
   IndexRunInfo info_;
   std::unique_ptr<File> file_;
   std::vector<IndexPageEntry> pages_;
+  std::string resident_bytes_;  // Empty, or the whole file.
   mutable std::atomic<bool> is_damaged_ = false;
 };
 

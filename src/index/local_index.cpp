@@ -8,7 +8,8 @@
 namespace waybill {
 namespace {
 
-constexpr size_t kMaxBacklogRunCount = 12;
+// A build of 27,000 batches rewrites a posting 7 times, and would 22 times with a ratio of 1.
+constexpr RunMergePolicy kBacklogMergePolicy{.max_run_count = 12, .cost_ratio = 8};
 
 }  // namespace
 
@@ -87,7 +88,8 @@ Task<Status> LocalIndex::Load() {
 }
 
 Task<Status> LocalIndex::AddParts(PartList parts, std::optional<PartId>& failed_part) {
-  RunInput input{.number = ++last_run_number_};
+  RunInput input{.number = ++last_run_number_,
+                 .max_resident_bytes = GetMaxResidentBytes(catalog_runs_)};
   uint64_t row_count = 0;
   for (const auto& part : parts) {
     input.parts.push_back({part, ++last_part_number_});
@@ -131,7 +133,8 @@ Task<Status> LocalIndex::Compact(bool has_backlog) {
   // A merge may take long, and a restart should not lose the run before it.
   CO_RETURN_IF_ERROR(co_await StoreChanges());
   const size_t first_index =
-      PlanRunMerge(catalog_runs_, live_row_count, has_backlog ? kMaxBacklogRunCount : kMaxRunCount);
+      PlanRunMerge(catalog_runs_, live_row_count,
+                   has_backlog ? kBacklogMergePolicy : RunMergePolicy{kMaxRunCount});
   if (first_index == catalog_runs_.size()) co_return OkStatus();
   Status status = co_await MergeRuns(first_index);
   needs_cleanup_ = true;
@@ -142,7 +145,8 @@ Task<Status> LocalIndex::Compact(bool has_backlog) {
 Task<Status> LocalIndex::MergeRuns(size_t first_index) {
   RunInput input{.number = ++last_run_number_,
                  .runs = {runs_->begin() + ptrdiff_t(first_index), runs_->end()},
-                 .kept_parts = ListParts(/*includes_pending=*/true)};
+                 .kept_parts = ListParts(/*includes_pending=*/true),
+                 .max_resident_bytes = GetMaxResidentBytes(catalog_runs_)};
   uint64_t row_count = 0;
   if (first_index == 0) {
     for (const IndexedPart& part : input.kept_parts) row_count += part.row_count;
@@ -164,9 +168,7 @@ void LocalIndex::ReplaceRuns(size_t first_index, const BuiltRun* new_run, uint64
   }
   catalog_runs_.resize(first_index);
   if (new_run != nullptr) {
-    const IndexRunInfo& info = new_run->run->GetInfo();
-    for (CatalogRun& run : catalog_runs_) run.later_byte_count += info.byte_count;
-    catalog_runs_.push_back({new_run->number, info, row_count});
+    AppendRun(catalog_runs_, {new_run->number, new_run->run->GetInfo(), row_count});
     runs.push_back(new_run->run);
   }
   runs_ = runs.empty() ? nullptr : std::make_shared<IndexRuns::element_type>(std::move(runs));

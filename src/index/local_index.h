@@ -21,7 +21,7 @@ class LocalIndex {
  public:
   using PartList = std::vector<std::shared_ptr<const Part>>;
 
-  // Each further one costs a probe another read.
+  // Of those that are not in memory. Each further one costs a probe another read.
   static constexpr size_t kMaxRunCount = 3;
 
   explicit LocalIndex(IndexFiles files) : files_(std::move(files)) {}

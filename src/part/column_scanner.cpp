@@ -17,6 +17,7 @@ constexpr uint64_t kIndexPageCost = 64;
 constexpr uint64_t kBytesPerCostUnit = 128;
 // Copying fewer bytes costs less than a system call.
 constexpr uint64_t kMinSkippedBytes = 8 * kKiB;
+constexpr uint64_t kMaxSectionReadBytes = 4 * kMiB;
 
 std::span<const uint64_t> SelectHashes(std::span<const uint64_t> hashes, HashRange range) {
   const auto begin = std::ranges::lower_bound(hashes, range.first);
@@ -33,6 +34,19 @@ class BlockLoader final : public BlockBytes {
                            ? source.MakeUncachedCopy(OpenMode::kReadDirect)
                            : nullptr),
         prefetcher_(direct_source_ ? *direct_source_ : source) {}
+
+  // If all blocks of section are needed, first_offset precedes them, and is otherwise 0. Past the
+  // page cache, they then take one read together with their list.
+  StatusOr<BlockList> ReadBlockList(const Section& section, uint64_t first_offset) {
+    const uint64_t end_offset = section.page.GetEndOffset();
+    if (!is_bypassing_cache_ || first_offset == 0 ||
+        end_offset - first_offset > kMaxSectionReadBytes) {
+      return source_.ReadBlockList(section);
+    }
+    RETURN_IF_ERROR(prefetcher_.ReadWindow(first_offset, end_offset - first_offset));
+    ASSIGN_OR_RETURN(const std::string_view bytes, prefetcher_.ReadPage(section.page, end_offset));
+    return source_.ParseBlockList(section, bytes);
+  }
 
   // block must outlive its use. A read ends at read_end_offset at most.
   Status StartBlock(const IndexEntry& block, uint64_t read_end_offset) {
@@ -56,11 +70,13 @@ class BlockLoader final : public BlockBytes {
  private:
   StatusOr<std::string_view> ReadFirstPrefix(const PageReference& prefix,
                                              uint64_t read_end_offset) {
-    const bool should_try_cache =
-        direct_source_ != nullptr || block_->page.size - prefix.size >= kMinSkippedBytes;
+    const bool should_try_cache = direct_source_ != nullptr
+                                      ? !is_bypassing_cache_
+                                      : block_->page.size - prefix.size >= kMinSkippedBytes;
     if (source_.IsInMemory() || (should_try_cache && !prefetcher_.HasPage(prefix))) {
       auto bytes = source_.ReadBlock(prefix, ReadMode::kCachedOnly, buffers_[0]);
       if (!IsWouldBlock(bytes.status())) return bytes;
+      is_bypassing_cache_ = direct_source_ != nullptr;
     }
     return prefetcher_.ReadPage(prefix, read_end_offset);
   }
@@ -71,6 +87,8 @@ class BlockLoader final : public BlockBytes {
   std::array<ScratchBuffer, kBlockPrefixCount + 2> buffers_;  // For the first read, then by prefix.
   const IndexEntry* block_ = nullptr;
   std::string_view bytes_;
+  // From the first miss on, since each miss makes the kernel load pages into its cache.
+  bool is_bypassing_cache_ = false;
   size_t needed_prefix_index_ = kBlockPrefixCount;  // The last block predicts the next.
 };
 
@@ -93,8 +111,12 @@ class BlockScanner final : public ColumnScanner {
       if (!ShouldRead({info.hash_range, info.time_range, info.row_count}, visitor)) return false;
       reader_.emplace(part_, ranges_);
       if (reader_->uncached_source) cost_ += kOpenFileCost;
+      if (!ranges_.blocks.empty()) {
+        RETURN_IF_ERROR(reader_->source.AnnotateError(SelectAddressedBlocks()));
+      }
     }
     if (next_block_index_ == blocks_.size()) {
+      if (!ranges_.blocks.empty()) return false;
       const StatusOr<const Section*> section = reader_->sections.ReadNextSection();
       if (section.ok() && *section == nullptr) return false;
       RETURN_IF_ERROR(reader_->source.AnnotateError(section.ok() ? SelectBlocks(**section, visitor)
@@ -111,12 +133,12 @@ class BlockScanner final : public ColumnScanner {
  private:
   struct Reader {
     Reader(const Part& part, const ScanRanges& ranges)
-        : uncached_source(part.GetMemoryBytes().empty()
+        : uncached_source(part.GetMemoryBytes().empty() && ranges.blocks.empty()
                               ? part.GetPageSource().MakeUncachedCopy(OpenMode::kRead)
                               : nullptr),
           source(uncached_source ? *uncached_source : part.GetPageSource()),
           sections(source, ranges.hash_range),
-          loader(source, ranges.should_bypass_page_cache),
+          loader(source, ranges.should_bypass_page_cache && ranges.blocks.empty()),
           columns(CreateColumns(source.GetFormatVersion())) {}
 
     std::unique_ptr<PageSource> uncached_source;
@@ -163,13 +185,26 @@ class BlockScanner final : public ColumnScanner {
                                [&](uint64_t hash) { return filter.MayContain(hash); });
   }
 
+  // An address has no bounds, so each block gets the part's. The dictionary needs the footer.
+  Status SelectAddressedBlocks() {
+    const PartInfo& info = part_.GetInfo();
+    for (const auto& [page, row_count] : ranges_.blocks) {
+      blocks_.push_back({.bounds = {info.hash_range, info.time_range, row_count}, .page = page});
+    }
+    return reader_->source.LoadFooter(ReadMode::kBlocking).status();
+  }
+
   Status SelectBlocks(const Section& section, ColumnVisitor& visitor) {
     ++cost_;
+    const uint64_t first_offset = std::exchange(section_end_offset_, section.page.GetEndOffset());
     if (!ShouldRead(section.bounds, visitor)) return OkStatus();
     ASSIGN_OR_RETURN(const bool may_have_rows, PassesShipmentFilter(section));
     if (!may_have_rows) return OkStatus();
     cost_ += kIndexPageCost;
-    ASSIGN_OR_RETURN(blocks_, reader_->source.ReadBlockList(section));
+    const bool needs_all_blocks =
+        HasAllHashes(section.bounds.hash_range) && !ranges_.selects_affected_rows;
+    ASSIGN_OR_RETURN(blocks_,
+                     reader_->loader.ReadBlockList(section, needs_all_blocks ? first_offset : 0));
     std::erase_if(blocks_,
                   [&](const IndexEntry& block) { return !ShouldRead(block.bounds, visitor); });
     next_block_index_ = last_read_index_ = 0;
@@ -226,8 +261,9 @@ class BlockScanner final : public ColumnScanner {
 
   const Part& part_;
   ScanRanges ranges_;
-  std::optional<Reader> reader_;  // Absent while the part's own bounds suffice.
-  BlockList blocks_;              // The needed ones of the current section.
+  std::optional<Reader> reader_;     // Absent while the part's own bounds suffice.
+  BlockList blocks_;                 // The needed ones of the current section.
+  uint64_t section_end_offset_ = 0;  // Of the previous section's block list.
   size_t next_block_index_ = 0;
   size_t last_read_index_ = 0;
   uint64_t cost_ = kPartCost;

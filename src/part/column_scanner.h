@@ -1,5 +1,5 @@
-// Scans the columns of one part. A scan blocks, and verifies every block that it reads. It adds
-// nothing to the PartCache, so it evicts no page or descriptor that lookups use.
+// Scans the columns of one part. A scan blocks, and verifies every block that it reads. Without
+// ScanRanges::blocks it adds nothing to the PartCache, so it evicts nothing that lookups use.
 #pragma once
 
 #include <memory>
@@ -20,6 +20,9 @@ struct ScanRanges {
   bool selects_affected_rows = false;
   // A block that is not in the page cache is read without entering it.
   bool should_bypass_page_cache = false;
+  // Unless it is empty, only these blocks hold hashes, and the scan reads them as a lookup does. It
+  // is sorted by offset.
+  std::span<const BlockAddress> blocks;
 };
 
 class ColumnVisitor {
@@ -36,7 +39,7 @@ class ColumnVisitor {
 
 class ColumnScanner {
  public:
-  // part and ranges.hashes must outlive the scanner.
+  // part, ranges.hashes and ranges.blocks must outlive the scanner.
   static std::unique_ptr<ColumnScanner> Create(const Part& part, const ScanRanges& ranges);
   virtual ~ColumnScanner() = default;
 

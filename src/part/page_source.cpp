@@ -27,6 +27,18 @@ BloomFilter MakeFilter(const FilterBucket* buckets, const PageReference& page) {
   return BloomFilter({buckets, page.size / sizeof(FilterBucket)});
 }
 
+template <typename Entry, typename ParentEntry>
+StatusOr<std::vector<Entry>> ParseChildEntries(const ParentEntry& parent, std::string_view bytes,
+                                               uint16_t format_version, size_t max_entry_count) {
+  ASSIGN_OR_RETURN(auto entries, ParseEntries<Entry>(bytes, format_version, max_entry_count));
+  if (CombineBounds(entries) != parent.bounds ||
+      CombineCommitVersions(entries) != parent.commit_versions) {
+    return MakeCorruptionError("index page at offset {} differs from its parent entry",
+                               parent.page.offset);
+  }
+  return entries;
+}
+
 StatusOr<std::unique_ptr<File>> OpenPartFile(const PartFile& file) {
   auto handle = file.file_system->OpenFile(file.path, file.open_mode);
   if (handle.status().code() == StatusCode::kNotFound)
@@ -175,16 +187,14 @@ StatusOr<std::shared_ptr<const LoadedFooter>> PageSource::LoadFooter(ReadMode mo
 template <typename Entry, typename ParentEntry>
 StatusOr<std::vector<Entry>> PageSource::ReadEntries(const ParentEntry& parent,
                                                      size_t max_entry_count, ReadMode mode) const {
-  const PageReference& page = parent.page;
   const ScratchLease<ScratchBuffer> buffer;
-  ASSIGN_OR_RETURN(const std::string_view bytes, ReadPage(page, mode, *buffer));
-  ASSIGN_OR_RETURN(auto entries, ParseEntries<Entry>(bytes, GetFormatVersion(), max_entry_count));
-  if (CombineBounds(entries) != parent.bounds ||
-      CombineCommitVersions(entries) != parent.commit_versions) {
-    return MakeCorruptionError("index page at offset {} differs from its parent entry",
-                               page.offset);
-  }
-  return entries;
+  ASSIGN_OR_RETURN(const std::string_view bytes, ReadPage(parent.page, mode, *buffer));
+  return ParseChildEntries<Entry>(parent, bytes, GetFormatVersion(), max_entry_count);
+}
+
+StatusOr<BlockList> PageSource::ParseBlockList(const Section& section,
+                                               std::string_view bytes) const {
+  return ParseChildEntries<IndexEntry>(section, bytes, GetFormatVersion(), kMaxSectionBlocks);
 }
 
 StatusOr<std::shared_ptr<const SectionList>> PageSource::LoadSections(const Directory& directory,

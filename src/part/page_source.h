@@ -88,6 +88,8 @@ class PageSource {
 
   // Bypasses the cache, so that a scan does not evict the pages of lookups.
   StatusOr<BlockList> ReadBlockList(const Section& section) const;
+  // For the verified bytes of section.page.
+  StatusOr<BlockList> ParseBlockList(const Section& section, std::string_view bytes) const;
   // The result points into buffer or into the part's memory.
   StatusOr<std::string_view> ReadPage(const PageReference& page, ReadMode mode,
                                       ScratchBuffer& buffer) const;

@@ -14,15 +14,20 @@ const Element& PopFront(std::span<const Element>& elements) {
 
 }  // namespace
 
+Status BlockPrefetcher::ReadWindow(uint64_t offset, uint64_t size) {
+  window_ = {};
+  ASSIGN_OR_RETURN(window_,
+                   source_.ReadUnverifiedBytes(offset, size, ReadMode::kBlocking, buffer_));
+  window_offset_ = offset;
+  return OkStatus();
+}
+
 StatusOr<std::string_view> BlockPrefetcher::ReadPage(const PageReference& page,
                                                      uint64_t end_offset) {
   if (!HasPage(page)) {
     const uint64_t size =
         std::max(page.size, std::min<uint64_t>(read_size_, end_offset - page.offset));
-    window_ = {};
-    ASSIGN_OR_RETURN(window_,
-                     source_.ReadUnverifiedBytes(page.offset, size, ReadMode::kBlocking, buffer_));
-    window_offset_ = page.offset;
+    RETURN_IF_ERROR(ReadWindow(page.offset, size));
     read_size_ = std::min(2 * read_size_, max_read_size_);
   }
   const std::string_view bytes = window_.substr(page.offset - window_offset_, page.size);

@@ -22,6 +22,8 @@ class BlockPrefetcher {
 
   // Reads ahead up to end_offset at most. The result is valid until the next call.
   StatusOr<std::string_view> ReadPage(const PageReference& page, uint64_t end_offset);
+  // Reads these bytes now, whatever max_read_size is.
+  Status ReadWindow(uint64_t offset, uint64_t size);
   // Whether ReadPage needs no read.
   bool HasPage(const PageReference& page) const {
     return page.offset >= window_offset_ && page.size <= window_.size() &&

@@ -57,6 +57,17 @@ class ValueHasher {
     }
   }
 
+  // Selects only the last of a shipment's adjacent rows with equal extra fields, which has the
+  // latest time. rows has every row of batch.
+  void SkipRepeatedRows(ColumnBatch& batch, RowSelection& rows) const {
+    if (reader_.GetKind() != FieldKind::kExtra) return;
+    KeepRows(rows, [members = batch.ReadExtraFields().codes, ids = batch.ReadShipmentIds().codes,
+                    last_index = rows.back()](size_t index) {
+      return index == last_index || members[index] != members[index + 1] ||
+             ids[index] != ids[index + 1];
+    });
+  }
+
   // Calls visit(row_index, hash), possibly several times with the same arguments.
   template <typename Visitor>
   void VisitHashes(ColumnBatch& batch, const RowSelection& rows, Visitor visit) {
@@ -153,6 +164,7 @@ class FieldSource final : public PostingSource, private ColumnVisitor {
   void AddBatch(ColumnBatch& batch, RowSelection& rows) override {
     const std::span<const int64_t> times = batch.ReadTimes();
     const StringColumn shipment_ids = batch.ReadShipmentIds();
+    hasher_.SkipRepeatedRows(batch, rows);
     hasher_.VisitHashes(batch, rows, [&](uint16_t row_index, uint64_t value_hash) {
       const uint64_t key = MakeIndexKey(value_hash);
       if (!keys_.Contains(key)) return;

@@ -57,8 +57,13 @@ class QueryExecution {
   uint64_t GetScanCost() const { return scan_cost_; }
 
  private:
+  void ListShipments(std::span<const ListedShipment> shipments, ScanRanges& ranges);
+
   QueryInput input_;
+  // The first slice starts to read them all, so that the reads overlap.
+  std::vector<std::pair<std::shared_ptr<const Part>, PageReference>> prefetched_blocks_;
   std::vector<uint64_t> scanned_hashes_;
+  std::vector<BlockAddress> scanned_blocks_;
   std::unique_ptr<ColumnScanner> scanner_;
   ColumnVisitor* visitor_ = nullptr;
   PartId scanned_part_;

@@ -19,8 +19,13 @@ struct ShipmentList {
   std::string field;
 };
 
-// For some parts, the sorted hashes of the only shipments that need to be read there.
-using PartHashes = absl::btree_map<PartId, std::vector<uint64_t>>;
+struct ListedShipment {
+  uint64_t hash = 0;
+  std::optional<BlockAddress> block;  // From the shipment directory.
+};
+
+// For some parts, the only shipments that need to be read there, sorted by hash.
+using PartHashes = absl::btree_map<PartId, std::vector<ListedShipment>>;
 
 // What the query layer needs from a node's replicas. Only the event loop thread may call it.
 class SnapshotProvider {

@@ -149,8 +149,8 @@ IndexUpdater::Batch IndexUpdater::SelectBatch() {
           Candidate& candidate = candidates[source->GetInfo().id];
           candidate.part = std::move(source);
           if (candidate.is_due) continue;
-          candidate.is_due = is_idle || now - part->listed_time >= schedule_.max_part_age ||
-                             (schedule_.is_eager_at_start && !is_built_);
+          candidate.is_due =
+              is_idle || now - part->listed_time >= schedule_.max_part_age || !is_built_;
           due_count += candidate.is_due;
         }
       }

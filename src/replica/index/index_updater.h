@@ -9,14 +9,13 @@
 
 namespace waybill {
 
-// When an index gets the postings of a merged part. It always does once the part's day is idle.
+// When an index gets the postings of a merged part. It always does once the part's day is idle, and
+// until it has first caught up, so that an operator can wait for it.
 struct IndexSchedule {
   // The age at which a part of a day that still gets inserts is indexed.
   Duration max_part_age{};
   // All parts are indexed once those that wait have this many rows.
   uint64_t max_waiting_row_count = UINT64_MAX;
-  // All parts are indexed until the index has first caught up, so that an operator can wait for it.
-  bool is_eager_at_start = false;
   // An empty index stays so for fewer parts.
   size_t min_part_count = 1;
   // Ends a batch of parts, all of which stay pinned until their run is written.

@@ -23,7 +23,6 @@ IndexSchedule MakeDirectorySchedule(const IndexOptions& options) {
 IndexSchedule MakeFieldSchedule(const IndexOptions& options) {
   return {.max_part_age = 4 * options.idle_delay,
           .max_waiting_row_count = 200'000,
-          .is_eager_at_start = true,
           .max_batch_row_count = 1'000'000};
 }
 
@@ -130,29 +129,30 @@ PartIndex::PartList NodeIndexes::SelectListedParts(const ShardState& state, Hash
   }
   if (list.hashes.empty()) return parts;
 
-  const auto add_hashes = [&](const LivePart* part, std::span<const uint64_t> hashes) {
+  const auto add_hashes = [&](const LivePart* part, std::span<const uint64_t> hashes,
+                              std::optional<BlockAddress> block) {
     if (part == nullptr || !overlaps(part) || unrestricted_ids.contains(part->entry.part.id))
       return;
     const HashRange range = part->entry.visible_range;
     const auto begin = std::ranges::lower_bound(hashes, range.first);
     const auto end = std::upper_bound(begin, hashes.end(), range.last);
     if (begin == end) return;
-    std::vector<uint64_t>& listed_hashes = part_hashes[part->entry.part.id];
-    if (listed_hashes.empty()) parts.push_back(part);
-    listed_hashes.insert(listed_hashes.end(), begin, end);
+    std::vector<ListedShipment>& shipments = part_hashes[part->entry.part.id];
+    if (shipments.empty()) parts.push_back(part);
+    for (const uint64_t hash : std::span(begin, end)) shipments.push_back({hash, block});
   };
   const SearchIndex& search_index = state.GetIndex().GetSearchIndex();
   const bool has_matches = std::ranges::all_of(list.matches, &KeyMatch::has_value);
   for (const LivePart* part : has_matches ? directory_.ListUncoveredParts(state)
                                           : search_index.SelectByRanges(hash_range, time_range)) {
-    add_hashes(part, list.hashes);
+    add_hashes(part, list.hashes, std::nullopt);
   }
   if (!has_matches) return parts;
   DirectoryCoverage& coverage = search_index.GetCoverage();
   coverage.FollowDirectory(directory_.GetIndex());
   for (size_t index = 0; index < list.hashes.size(); ++index) {
     for (const IndexValue& value : *list.matches[index]) {
-      add_hashes(coverage.FindCoveredPart(value), {&list.hashes[index], 1});
+      add_hashes(coverage.FindCoveredPart(value), {&list.hashes[index], 1}, GetBlockAddress(value));
     }
   }
   return parts;

@@ -81,31 +81,35 @@ TEST(IndexPageTest, RefusesEveryTruncation) {
   }
 }
 
-// The least for three runs is about 2.25 times the cube root of the batch count.
-TEST(RunMergePlanTest, RewritesEachByteAFewTimesTheCubeRootOfTheBatchCount) {
-  constexpr uint64_t kBatchCount = 27'000;
+// With only three runs, the least is about 2.25 times the cube root of the batch count: 135.
+TEST(RunMergePlanTest, RewritesEachByteRarelyAndLeavesThreeRunsOutsideMemory) {
+  constexpr uint64_t kBatchCount = 216'000;
   std::vector<CatalogRun> runs;
   uint64_t written_byte_count = 0;
   const auto add_run = [&](uint64_t size) {
-    for (CatalogRun& run : runs) run.later_byte_count += size;
-    runs.push_back({.info = {.byte_count = size}, .row_count = size});
+    AppendRun(runs, {.info = {.byte_count = size}, .row_count = size});
     written_byte_count += size;
   };
   for (uint64_t row_count = 1; row_count <= kBatchCount; ++row_count) {
     add_run(1);
-    const size_t first_index = PlanRunMerge(runs, row_count, 3);
+    const size_t first_index = PlanRunMerge(runs, row_count, {3});
     uint64_t size = 0;
     for (; runs.size() > first_index; runs.pop_back()) size += runs.back().info.byte_count;
     if (size > 0) add_run(size);
-    ASSERT_LE(runs.size(), 3);
+    uint64_t later_byte_count = 0;
+    for (size_t index = 3; index < runs.size(); ++index) {
+      later_byte_count += runs[index].info.byte_count;
+    }
+    ASSERT_LE(later_byte_count, GetMaxResidentBytes(runs));
+    ASSERT_LE(runs.size(), 10);
   }
-  EXPECT_LT(written_byte_count, 3 * 30 * kBatchCount);
+  EXPECT_LT(written_byte_count, 50 * kBatchCount);
 }
 
 TEST(RunMergePlanTest, RewritesEvenOneRunOnceMostOfItIsObsolete) {
   const std::vector<CatalogRun> runs = {{.info = {.byte_count = 10}, .row_count = 100}};
-  EXPECT_EQ(PlanRunMerge(runs, 50, 3), 1);
-  EXPECT_EQ(PlanRunMerge(runs, 49, 3), 0);
+  EXPECT_EQ(PlanRunMerge(runs, 50, {3}), 1);
+  EXPECT_EQ(PlanRunMerge(runs, 49, {3}), 0);
 }
 
 }  // namespace

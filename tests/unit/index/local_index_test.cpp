@@ -133,6 +133,22 @@ TEST_P(LocalIndexTest, CoversEveryPartWithAtMostThreeRunsAcrossRestarts) {
   }
 }
 
+TEST_P(LocalIndexTest, ResidentRunAnswersWithoutTheDisk) {
+  ASSERT_EQ(world_.RunTask(AddNewParts()), OkStatus());
+  const IndexRun& stored = *index_->GetRuns()->front();
+  const auto resident = IndexRun::Open(disk_, stored.GetPath(), sizeof(IndexValue),
+                                       stored.GetInfo(), stored.GetInfo().byte_count)
+                            .value();
+  const uint64_t key = MakeIndexKey(HashShipmentId(MakeShipmentId(0)));
+  std::vector<IndexValue> expected;
+  ASSERT_EQ(stored.FindValues(key, ReadMode::kBlocking, expected), OkStatus());
+  ASSERT_FALSE(expected.empty());
+  disk_.GetOptions().read_error = absl::InternalError("injected");
+  std::vector<IndexValue> actual;
+  ASSERT_EQ(resident->FindValues(key, ReadMode::kBlocking, actual), OkStatus());
+  EXPECT_EQ(actual, expected);
+}
+
 TEST_P(LocalIndexTest, PowerLossDuringAnUpdateKeepsTheEarlierParts) {
   for (int round = 0; round < 12; ++round) {
     const size_t covered_count = CountCoveredParts();

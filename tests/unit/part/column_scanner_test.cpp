@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "part/part_cursor.h"
 #include "part_test_support.h"
 
 namespace waybill {
@@ -103,6 +104,24 @@ TEST_P(ColumnScannerFormatTest, LeavesTheCacheAloneAndReadsLittleForOneShipment)
   // The footer, a section list, a filter, a block list and a block.
   EXPECT_EQ(files.GetStatistics().read_count, 5 + GetDictionaryCount());
   EXPECT_LT(files.GetStatistics().read_byte_count, 20 * kKiB);
+}
+
+TEST_P(ColumnScannerFormatTest, ReadsASectionAndItsBlockListAtOncePastThePageCache) {
+  PartFiles files;
+  const RowList rows = MakeShipmentRows(50'000);
+  PartLayout layout = MakeLayout();
+  layout.encoding.target_section_rows = 1000;
+  const auto part = files.StorePart(rows, layout);
+  size_t section_count = 0;
+  for (SectionCursor cursor(part->GetPageSource(), {}); *cursor.ReadNextSection() != nullptr;) {
+    ++section_count;
+  }
+  files.GetDisk().GetOptions().would_block_probability = 1;
+  files.ResetStatistics();
+  RowAssembler assembler;
+  ASSERT_EQ(RunScan(*part, {.should_bypass_page_cache = true}, assembler), OkStatus());
+  EXPECT_EQ(assembler.whole_rows, rows);
+  EXPECT_LT(files.GetStatistics().read_count, section_count + 12);
 }
 
 TEST_P(ColumnScannerFormatTest, DetectsADamagedBlock) {
