@@ -22,6 +22,12 @@ Task<> AddIfReached(RpcClient& rpc, const proto::Process& node, std::set<NodeId>
   if ((co_await CheckLink(rpc, node)).ok()) reached_ids.insert(node.id());
 }
 
+bool ReachesAllCoordinators(const RpcClient& rpc, const Topology& topology) {
+  return std::ranges::all_of(topology.GetMessage().processes(), [&](const proto::Process& process) {
+    return process.role() != proto::ROLE_COORDINATOR || rpc.IsReachable(process.rpc_address());
+  });
+}
+
 // Whether most nodes of up to shard_count shards answer, or all replicas of one of them.
 Task<bool> ReachesShards(RpcClient& rpc, SharedTopology topology, size_t first_index,
                          size_t shard_count) {
@@ -99,10 +105,15 @@ Task<> MonitorTopology(Clock& clock, RpcClient& rpc, TopologyWatcher& watcher, s
 }  // namespace
 
 Task<> MonitorIsolation(Clock& clock, RpcClient& rpc, TopologyWatcher& watcher, NodeId node_id,
-                        std::function<TimePoint()> get_current_time) {
+                        std::function<TimePoint()> get_current_time,
+                        std::function<Status()> get_coordinator_error) {
   const TimePoint registration_time = clock.GetTime();
   const auto get_deadline = [&] {
-    return std::max(get_current_time(), registration_time) + kMaxSyncAge;
+    const TimePoint deadline = std::max(get_current_time(), registration_time) + kMaxSyncAge;
+    // While the coordinators are only slow, the calls of every node would add to the load.
+    const bool is_only_slow = deadline <= clock.GetTime() && get_coordinator_error().ok() &&
+                              ReachesAllCoordinators(rpc, *watcher.GetTopology());
+    return is_only_slow ? clock.GetNextTick() : deadline;
   };
   TaskScope topology_monitor;
   topology_monitor.Spawn(MonitorTopology(clock, rpc, watcher, node_id, get_deadline));

@@ -144,7 +144,7 @@ class Node::Implementation {
     erasure_purge_.AddMethods(server_);
     backups_.AddMethods(server_);
     survey_.AddMethods(server_);
-    revocations_.Start(server_);
+    revocations_.Start(server_, [this] { return AwaitsFirstAnswer(); });
     witness_.AddMethods(server_);
     restore_writer_.MarkAsRestoring();
     RETURN_IF_ERROR(server_.Listen(options_.rpc_listen_address));
@@ -197,6 +197,11 @@ class Node::Implementation {
   Router& GetRouter() { return router_; }
 
  private:
+  bool AwaitsFirstAnswer() const {
+    if (topology_ == nullptr) return registration_error_.ok();
+    return replicas_.GetCurrentTime() == TimePoint::min() && replicas_.GetCoordinatorError().ok();
+  }
+
   bool CanRelay() const {
     return IsReady() && !run_identity_.is_stopping() && !context_->slowness->IsSlow() &&
            !context_->slowness->IsOnProbation();
@@ -348,8 +353,10 @@ class Node::Implementation {
                                             : CloseUnusedConnections(runtime_.clock, rpc_));
     tasks_.Spawn(RestoreEarlierEpochs(
         *context_, [this] { return replicas_.IsReady(); }, MakeRestoreWriter()));
-    tasks_.Spawn(MonitorIsolation(runtime_.clock, rpc_, topology_watcher_, node_id_,
-                                  [this] { return replicas_.GetCurrentTime(); }));
+    tasks_.Spawn(MonitorIsolation(
+        runtime_.clock, rpc_, topology_watcher_, node_id_,
+        [this] { return replicas_.GetCurrentTime(); },
+        [this] { return replicas_.GetCoordinatorError(); }));
     tasks_.Spawn(RunSegmentCleanup(*context_, topology_changed_));
     co_return OkStatus();
   }
@@ -460,8 +467,9 @@ class Node::Implementation {
 
   Status CheckKeysAreCurrent() const {
     if (topology_ == nullptr) {
-      return MakeError(StatusCode::kUnavailable, "this node has not registered: {}",
-                       registration_error_);
+      return MakeError(
+          StatusCode::kUnavailable, "this node has not registered: {}",
+          registration_error_.ok() ? "it is starting" : GetMessage(registration_error_));
     }
     if (replicas_.GetCurrentTime() >= runtime_.clock.GetTime() - kKeyPropagationTimeout)
       return OkStatus();
@@ -479,7 +487,7 @@ class Node::Implementation {
   NodeId node_id_ = 0;
   LogIndex incarnation_ = 0;
   bool has_run_before_ = false;
-  Status registration_error_ = absl::UnavailableError("it is starting");
+  Status registration_error_;
   SharedTopology topology_;
   Signal topology_changed_;
 

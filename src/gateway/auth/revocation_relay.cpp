@@ -38,9 +38,9 @@ void RevocationRelay::AdoptRevocations(proto::RevokedKeysResponse revocations) {
   std::sort(relayed_.mutable_revoked_ids()->begin(), relayed_.mutable_revoked_ids()->end());
 }
 
-void RevocationRelay::Start(RpcServer& server) {
+void RevocationRelay::Start(RpcServer& server, std::function<bool()> awaits_first_answer) {
   server.AddMethod(kRevokedKeysMethod, std::bind_front(&RevocationRelay::HandleRequest, this));
-  tasks_.Spawn(RunPolls());
+  tasks_.Spawn(RunPolls(std::move(awaits_first_answer)));
 }
 
 bool RevocationRelay::IsRevoked(uint64_t key_id) const {
@@ -74,12 +74,12 @@ Task<StatusOr<proto::RevokedKeysResponse>> RevocationRelay::HandleRequest(
   co_return response;
 }
 
-Task<> RevocationRelay::RunPolls() {
+Task<> RevocationRelay::RunPolls(std::function<bool()> awaits_first_answer) {
   // Nodes that lose their coordinator together must not all call the same voters.
   for (size_t next_index = runtime_.random();;) {
     co_await SleepUntilTick(runtime_.clock, kPollInterval);
     const Topology* const topology = router_.GetLastKnownTopology();
-    if (topology == nullptr || check_keys_are_current_().ok()) continue;
+    if (topology == nullptr || check_keys_are_current_().ok() || awaits_first_answer()) continue;
     lease_.SetVoters(*topology);
     const std::vector<NodeId> voter_ids = lease_.ListVoterIds();
     const size_t call_count = std::min(

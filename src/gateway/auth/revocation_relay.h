@@ -23,8 +23,9 @@ class RevocationRelay {
 
   void AdoptRevocations(proto::RevokedKeysResponse revocations);
 
-  // Starts to answer other nodes, and to ask them whenever it is necessary.
-  void Start(RpcServer& server);
+  // Starts to answer other nodes, and to ask them whenever it is necessary. awaits_first_answer is
+  // true while the node starts, until a coordinator has answered it or has failed to.
+  void Start(RpcServer& server, std::function<bool()> awaits_first_answer = [] { return false; });
 
   // Whether another node has reported the revocation.
   bool IsRevoked(uint64_t key_id) const;
@@ -36,7 +37,7 @@ class RevocationRelay {
 
  private:
   Task<StatusOr<proto::RevokedKeysResponse>> HandleRequest(proto::RevokedKeysRequest request) const;
-  Task<> RunPolls();
+  Task<> RunPolls(std::function<bool()> awaits_first_answer);
   Task<> PollNode(ClusterId cluster_id, proto::Process node);
 
   Runtime& runtime_;
