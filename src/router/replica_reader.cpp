@@ -5,6 +5,12 @@
 #include "manifest/lookup_slices.h"
 
 namespace waybill {
+namespace {
+
+// A node answers probes before it has started or caught up, and is busiest then.
+constexpr Duration kReturnPenalty = 2s;
+
+}  // namespace
 
 StatusOr<const ReplicaReader::ShardReplicas*> ReplicaReader::FindShard(
     const SharedTopology& topology, HashRange hash_range) {
@@ -40,7 +46,13 @@ RecipientList ReplicaReader::OrderReplicas(const ShardReplicas& shard, HashRange
   RecipientList replicas;
   const auto append_reachable = [&](const RecipientList& candidates) {
     for (const Recipient& replica : candidates) {
-      if (rpc_.IsReachable(replica.address)) replicas.push_back(replica);
+      if (rpc_.IsReachable(replica.address)) {
+        replicas.push_back(replica);
+      } else {
+        TimePoint& expiry_time =
+            stall_expiry_times_.try_emplace(replica.node_id, now).first->second;
+        expiry_time = std::max(expiry_time, now + kReturnPenalty);
+      }
     }
   };
   append_reachable(shard.active);
@@ -65,11 +77,15 @@ RecipientList ReplicaReader::OrderReplicas(const ShardReplicas& shard, HashRange
     if (preferred != replicas.end()) std::swap(*preferred, replicas.front());
     MoveSlowReplicasLast(replicas, now);
   }
-  if (!stall_expiry_times_.empty()) {
-    std::erase_if(stall_expiry_times_, [now](const auto& entry) { return entry.second <= now; });
-    std::stable_partition(replicas.begin(), replicas.end(), [this](const Recipient& replica) {
-      return !stall_expiry_times_.contains(replica.node_id);
-    });
+  const auto is_timely = [&](const Recipient& replica) {
+    const auto entry = stall_expiry_times_.find(replica.node_id);
+    if (entry == stall_expiry_times_.end()) return true;
+    if (now < entry->second) return false;
+    stall_expiry_times_.erase(entry);
+    return true;
+  };
+  if (!std::ranges::all_of(replicas, is_timely)) {
+    std::stable_partition(replicas.begin(), replicas.end(), is_timely);
   }
   append_reachable(shard.leaving);
   return replicas;

@@ -14,6 +14,26 @@ TEST_F(RouterTest, ReadsSpreadOverTheReachableReplicas) {
   EXPECT_THAT(TakeRequestCounts(), ElementsAre(0, testing::Gt(120), testing::Gt(120)));
 }
 
+TEST_F(RouterTest, ReturnedReplicaIsAskedLastForTwoSeconds) {
+  const auto read_for = [this](Duration duration) {
+    for (int count = 0; count < duration / 10ms; ++count) {
+      world_.RunFor(10ms);
+      EXPECT_EQ(ReadTimeline(), OkStatus());
+    }
+    return TakeRequestCounts();
+  };
+  replicas_[0].process.Pause();
+  read_for(1s);
+  replicas_[0].process.Resume();
+  read_for(100ms);
+  EXPECT_LE(read_for(1s)[0], 2);  // The copies that measure its latency.
+  replicas_[1].error = replicas_[2].error = absl::UnavailableError("failed");
+  EXPECT_EQ(read_for(10ms)[0], 1);
+  replicas_[1].error = replicas_[2].error = OkStatus();
+  read_for(1s);
+  EXPECT_GT(read_for(1s)[0], 15);
+}
+
 TEST_F(RouterTest, LookupGoesToTheReplicaOfItsSliceOrElseToAnyOther) {
   const auto count_requests = [this](size_t slice_index) {
     const HashRange slice = GetLookupSlice(GetShardRange(0), kReplicaCount, slice_index);
