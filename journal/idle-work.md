@@ -44,6 +44,21 @@ standbys still call the appender every 10 ms, because that is how they detect it
   attempts a second, by calculation.
 - The check for isolation calls at most twelve shards, and a connection without TLS is closed after a minute without a call.
 
+The first rule made a slow peer's failure take up to 800 ms to detect, and was replaced. Each call is again probed after 50 ms,
+and the timeout is again 125 ms. Only while over six peers owe a reply does the interval double, until the next call to that peer.
+So a call that starts after a failure always finds it in 175 ms, and a call of 1.5 s costs five probes instead of 30. What is still slower than in release 3: with that
+many slow peers, a call that is already A ms old when its peer fails, and has no successor, waits up to A + 125 ms more.
+A later first probe with a shorter timeout was rejected on paper, since a starved peer would be given up sooner.
+
+## Sockets
+
+An idle node has about nine sockets, but for a minute after the start of a cluster it had 81 at 32 x 3 and all 389 at 64 x 3. A sync that was
+400 ms late made it check up to twelve shards for isolation, and one more shard's topology at each tick. Before its first sync it
+also polled all nodes for revoked keys. The same calls added to every overload of the coordinators. Now the checks wait until a coordinator has
+failed or is unreachable, and a starting node polls only after a failure. In the simulator, with a log that answers in 240 ms, 21 nodes made 2,193
+and 48 such calls in seven seconds, and now make none. With TLS a node still connects to all others, because the first lookups would
+otherwise wait for the handshakes (`tls.md`).
+
 ## Failures and options
 
 | option | result |

@@ -197,4 +197,4 @@ Three alternating runs of 9b3dce0 and 3755a782 on a quiet machine, longest waits
 | cores that the host took during those | 0.4, 0.0, 1.4 | 0.1, 0.9, 4.3 |
 
 Release 3's stall of over a second did not occur there, so the rewrite of the segments is not confirmed as its cause. The
-return at the peak is an open miss, and was not traced.
+return at the peak is traced in `peak-season.md`.

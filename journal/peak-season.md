@@ -1,0 +1,64 @@
+# Peak season through a rack's failure
+
+Twice the standard load, beside a backlog of the same size, while the appender's rack is killed and returns. At 24 x 3 on one
+machine the return had stalled writes for 0.7 to 5.9 s, against 0.4 to 0.7 s in release 3.
+
+## The cause
+
+A build logged every batch that waited 30 ms for admission or 120 ms for its shards, and a script sampled the CPU time and the
+disk. Each row is one run of 3a610706 on a quiet 32-core machine, with the rack down for 11 s. Times are the longest in the
+four seconds after the return, in ms.
+
+| variant | at the client | for admission | for the shards | refusals |
+|---|---|---|---|---|
+| release 3 | 569 | | | |
+| unchanged, three runs | 1,663; 618; 522 | 933; 671; not logged | 499; 267 | 2,042; 114 |
+| the rack down for 30 s | 1,917 | 912 | 356 | 3,614 |
+| **the write limit fixed at 16 MiB, two runs** | **340; 268** | 0 | 337; 247 | 0 |
+| no relays | 700 | 549 | 269 | 64 |
+| no verdicts on slow machines | 705 | 645 | 302 | 91 |
+| those three together | 354 | 0 | 328 | 0 |
+| data in tmpfs | 465 | 383 | 375 | 17 |
+| only the nodes return | 446 | 351 | 226 | 3 |
+| the other processes at a higher CPU priority | 557 | 513 | 269 | 27 |
+
+No batch spent 500 ms in the cluster. For about a second the starting processes raise a commit from 25 ms to 150 to 250. That
+is above the gateways' target of 100 ms, so each limit fell to one batch. 48 batches in flight at 120 ms are 400 a second, of
+1,000 that arrive, and the rest waited unread for up to a second and then got a 429. Smaller groups also commit less
+efficiently, and refused bodies cost CPU time, so after the long outage the latency stayed above the target until the load ended.
+
+**Wrong guesses:** a returning node as relay or writer, a move of the appender, and the catch-up's disk traffic. None of the
+variants above that remove them helps by itself. The launcher's transfer of etcd's leadership falls into the same second; the
+run without the control hosts suggests that they add 50 to 100 ms.
+
+## The change
+
+For the first 2 s of a congestion, a latency below 375 ms does not lower the limit. The congestion ends with a batch that
+meets the target while none waits, so a real overload gets those 2 s only once. In the model of `RequestAdmissionTest`, with
+1.5 s at 200 ms, the longest wait fell from 1,103 ms with 3,405 refusals and timeouts to under 300 ms with none. A higher target and a minimum over
+one second had both failed a light producer before (`admission.md`).
+
+## What remains of the return
+
+A trace of the event loops at 48 x 3, on a busy machine, showed no iteration with over 15 ms of CPU time. The long ones had
+waited up to 200 ms for a CPU, and a batch waits for the slowest of 48 writers. A starting node uses 170 ms of CPU time, of which 27% zeroes
+the huge pages of its heap and 5% loads libraries; nothing else stands out. So the rest is the shared machine.
+
+Three ways to make the catch-up yield were built and not kept (commit e9820992). One shard in the simulator, with a machine for
+each process; the cells are the worst half-second p99 after the return, and the time until the replica was ready.
+
+| catch-up | 1 Gbit/s, 42,000 events/s, down for 20 s | 200 Mbit/s, 10,400 events/s, down for 30 s |
+|---|---|---|
+| **unchanged: up to 64 MiB without pacing** | 49 ms; 1.5 s | 157 ms; 2.5 s |
+| all older parts as paced bulk transfers | 53 ms; 1.5 s | 166 ms; 1.5 s |
+| two transfers in flight instead of 18 | 164 ms; 3 s | 135 ms; 2.5 s |
+| older insert parts are left to the next merge | 159 ms; 2.5 s | 130 ms; 2 s |
+
+The p99 during the outage was 143 and 115 ms, so no variant has a gain that one seed resolves. Two of them keep the shard
+at two replicas for longer.
+
+A returned node is now asked last by lookups for 2 s, and is not checked as a relay for 1 s. It answers probes before it can serve, so a
+third of the lookups had visited it only to be refused, and a resumed one became the relay while it worked off its backlog.
+
+Rejected on paper: resuming an etcd member without the transfer, and repeating the start with one after a panic. An old copy with an uncommitted
+tail could then commit that tail, if it reaches the index that the leader remembers.
