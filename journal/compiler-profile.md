@@ -32,3 +32,16 @@ BOLT was not tried, because its profile belongs to one binary.
   about that often. Other values were not measured.
 - **Untrained code is compiled as before.** `--sparse` omits the functions that never ran, which clang would otherwise mark as
   cold, and `-pgso=false` keeps it from optimizing rarely run blocks for size.
+
+## Other paths
+
+The micro-benchmarks' CPU time with the profile, against that without it: the best of three alternating runs, on a machine so busy
+that the unchanged gzip library gave 0.83. So they exclude only a large loss.
+
+| benchmark | trained | ratio |
+|---|---|---|
+| timelines; parsing NDJSON; rendering | yes | 0.64 to 0.86; 0.76; 0.85 |
+| building and verifying parts | yes | 0.63 to 1.04 |
+| merges | yes | 0.94 to 1.27; five more runs of the worst case gave 1.01 |
+| aggregates and scans | similar queries | 0.72 to 1.12 |
+| JSON arrays; UTF-16 CSV | no | 0.82; 0.93 |

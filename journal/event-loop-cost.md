@@ -36,8 +36,8 @@ and the assignment rotated between runs. The figures are the loops' CPU time.
 | huge pages for the executable's code | -2.5%, -3.0% | yes |
 | `[[unlikely]]` and `cold` on every error path (75462c11) | +1.1%, +0.8%, +0.1% | |
 | an array of free blocks in front of tcmalloc, against the row above (7c05b3f1) | -1.1%, +1.1%, -1.6% | |
-| profile-guided optimization, with split functions | -10.0%, -2.4%, -10.2% | once the code is stable |
-| a hint for the earliest timer | not measured; starting and cancelling timers was 1.2% | yes |
+| profile-guided optimization, with split functions | -10.0%, -2.4%, -10.2% | [later](compiler-profile.md) |
+| a hint for the earliest timer | not measured; starting and cancelling timers was 1.2% | replaced below |
 | each loop pinned to four CPUs, in a whole run of 48 x 3 | 12.2 cores, against 11.9 to 13.2 | |
 
 The runs of the second and third rows had slow writes. In those of the fourth, the relays were on alternating sides, so
@@ -76,3 +76,63 @@ The latencies include the first seconds, in which the driver makes its handshake
 machine, OpenSSL was 13% of the loops, spread over dozens of functions, the check of the key 0.7%, and that of the peer's
 certificate 0.5%. So our own code has little to give. The kernel has no TLS module, and `tls.md` has the record layer that
 gained 2 to 3.5 points and was removed.
+
+## Second round: cache misses
+
+### Profile
+
+48 x 3 under the standard load, for 11 s beside compilers. No CPU was idle, which makes wake-ups cheaper than on a quiet machine.
+
+| share of the loops' 11.1 cores | % |
+|---|---|
+| `send`, `epoll_wait`, `recv`; of those, waking and switching | 23, 12, 4; 14 |
+| a lookup at its gateway: HTTP, choosing and calling a replica, rendering | 13 |
+| a lookup at its replica: decoding recent rows; selecting; blocks of merged parts; the RPC and freshness | 3; 4; 5; 2 |
+| parsing events; encoding insert parts; submitting syncs | 3; 4; 2 |
+| Protobuf, mostly of commits | 5 |
+| `timerfd_settime`; `preadv2`; `statx` | 1; 1; 0.7 |
+| spread over the rows above: the first load from an allocated block; `memmove`; clock reads | 3.8; 2.8; 1.4 |
+
+A wake-up makes one `epoll_wait`, and one `recv` and `send` for each message. No read returns `EAGAIN`, and no lookup changes
+threads. After 55 s at 8 x 3, the shares were the same, and merges had grown to 9% of the nodes.
+
+### Roofline
+
+These are estimates in cores at 48 x 3, from that profile, the first one's kernel share, and a quiet machine's thread times.
+
+| | plain | routed |
+|---|---|---|
+| the loops' kernel time, at 135,000 and 77,000 wake-ups a second of 46 us | 6.2 | 3.6 |
+| work on rows in the loops: parsing, encoding, decoding and rendering | 1.7 | 1.7 |
+| merges, syncs, coordinators and etcd | 1.9 to 2.4 | 1.9 to 2.4 |
+| **without any other user time** | **9.8 to 10.3** | **7.2 to 7.7** |
+| the goal: 0.6 and 0.45 of release 3 | 11.0 | 8.3 |
+
+So the goal leaves about one core for HTTP, RPCs, timers and the commit protocol, which take four with plain lookups and three
+with routed ones. Only fewer messages lower the first row, and a plain lookup cannot have fewer than four.
+
+### What each change gained by itself
+
+The variants ran in one cluster, each on the nodes of every third to sixth shard, without the relays' nodes in the means. The standard
+error within a run is 0.2 to 0.5 points. Commit 7863f7ce has the harness. The figures are the loops' CPU time.
+
+| change | each run | kept |
+|---|---|---|
+| [profile-guided optimization](compiler-profile.md) | -6.7%, -7.0%, -7.1% | yes |
+| the eight newest timers in an array | -0.4%, -0.8%, -0.4% | yes |
+| inline checksums up to 8 KiB, no clock around a cached read, and one allocation for a response's row views | -1.0%, -0.2%, -0.6% | yes |
+| a hedge after 40 ms, which bounds the gain of a timer with slack | -0.6%, -0.6%, -1.2% | |
+| static libstdc++, Abseil and gRPC† | -1.4%, -1.2% | |
+| a bump allocator for blocks of up to 1 KiB, which prefetches ahead† | -2.1%, -2.2% | |
+| huge pages for the executable's data† | -0.1% | |
+| prefetching the stack and the socket's object after a wake-up† | +0.4% | |
+| a timeout of `epoll_pwait2` instead of the timerfd, only for deadlines within 10 ms† | +0.9% | |
+
+The rows with a dagger ran beside compilers. The bump allocator is only a bound: each long-lived object pins a chunk of 4 KiB, so
+a node with 20,000 parts would lose the gain or the memory.
+
+### Wrong guesses
+
+- **Removing a miss gains its share.** The allocator's misses are over 5%, and the bump allocator gained 2%.
+- **Separate binaries compare fairly.** One that ran on four sixths of the nodes was 2% faster than nearly the same code on one
+  sixth, since processes share their code in the caches. Variants need equal shares, or a switch in one binary.

@@ -135,3 +135,10 @@ explicit trust has the same effect. Go trusts any certificate in its pool.
 That alone would leave open the files that users of release 1 had to write. So a CA that has issued another
 CA of the same file is no anchor, and etcd gets a filtered copy. The price is that one file cannot trust a
 root's own leaves beside one of its intermediates.
+
+## Cold pages
+
+In a profile of 24 x 3 with API keys, `libcrypto` took 10.2% of the loops and `libssl` 3.9%; their allocations, our streams and
+the keys took about 3%. Many samples were in trivial functions such as `BIO_ctrl`, which suggests misses on the libraries' pages
+of 4 KiB. Linked statically, OpenSSL shares the executable's huge pages, and the loops took 1.9% and 5.7% less CPU time, in two runs on an
+overloaded host. That was not kept: Debian's fixes of OpenSSL would need a new package of Waybill.
