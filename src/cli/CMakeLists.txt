@@ -7,6 +7,5 @@ target_link_options(waybill PRIVATE LINKER:-z,max-page-size=2097152,-z,separate-
                                     LINKER:-T,${CMAKE_CURRENT_SOURCE_DIR}/huge_pages.ld)
 if(NOT WAYBILL_SANITIZERS) # A sanitizer brings its own allocator.
   target_link_libraries(waybill PRIVATE ${TCMALLOC_LIBRARY})
-  target_link_options(waybill PRIVATE LINKER:--wrap=_ZdlPvm)
   target_compile_definitions(waybill PRIVATE WAYBILL_USE_TCMALLOC)
 endif()

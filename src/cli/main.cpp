@@ -6,13 +6,11 @@
 
 #ifdef WAYBILL_USE_TCMALLOC
 #include <gperftools/malloc_extension.h>
-#include <gperftools/tcmalloc.h>
 #include <sys/mman.h>
 
 #include <algorithm>
 
 #include "common/large_buffer.h"
-#include "runtime/freed_blocks.h"
 
 namespace {
 
@@ -32,13 +30,6 @@ class HugePageAllocator final : public SysAllocator {
 };
 
 }  // namespace
-
-// The linker substitutes it for the sized operator delete, which tcmalloc defines.
-void DeleteBlock(void* block, size_t size) asm("__wrap__ZdlPvm");
-void DeleteBlock(void* block, size_t size) {
-  waybill::freed_blocks.RecordBlock(block, size);
-  tc_delete_sized(block, size);
-}
 
 void waybill::TrimHeap() {
   // Enough that a steady stream of large requests causes few page faults.

@@ -7,7 +7,6 @@
 #include <cerrno>
 
 #include "common/status.h"
-#include "runtime/freed_blocks.h"
 #include "runtime/signal.h"
 
 namespace waybill::internal {
@@ -116,7 +115,6 @@ void Reactor::WaitForEvents() {
   const int count = TEMP_FAILURE_RETRY(
       epoll_wait(epoll_.descriptor, events_.data(), int(events_.size()), should_block ? -1 : 0));
   WAYBILL_CHECK(count >= 0);
-  freed_blocks.PrefetchBlocks();
   undelivered_events_ = {events_.data(), size_t(count)};
 }
 
