@@ -114,7 +114,8 @@ with routed ones. Only fewer messages lower the first row, and a plain lookup ca
 ### What each change gained by itself
 
 The variants ran in one cluster, each on the nodes of every third to sixth shard, without the relays' nodes in the means. The standard
-error within a run is 0.2 to 0.5 points. Commit 7863f7ce has the harness. The figures are the loops' CPU time.
+error within a run is 0.2 to 0.5 points. The figures are the loops' CPU time. The commit "Try a bump allocator
+and prefetching of freed blocks" has the variants of the allocator.
 
 | change | each run | kept |
 |---|---|---|
