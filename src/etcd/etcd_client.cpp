@@ -311,7 +311,8 @@ Task<StatusOr<std::shared_ptr<EtcdClient::Member>>> EtcdClient::CallMembers(
   HedgedCall call(*this, method, request);
   TimePoint now = clock.GetTime();
   const Duration time_limit = timeout.GetTimeout(now);
-  const Duration hedge_delay = timeout.GetHedgeDelay(now);
+  // Each copy costs etcd as much as the first, and shares a starved host with it.
+  const Duration hedge_delay = clock.IsStarved() ? time_limit / 2 : timeout.GetHedgeDelay(now);
   const TimePoint deadline = now + time_limit;
   TimePoint next_attempt_time = now;
   size_t attempt_count = 0;

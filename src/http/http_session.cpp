@@ -85,7 +85,7 @@ Task<> HttpSession::RefuseConnection(ServerResponse refusal) {
   SetReadingEnabled(true);
   if (refusal.status_code == 429) {
     EndStalledUploads();
-    co_await context_.admission.DelayRefusal();
+    co_await context_.admission.DelayRefusal(request_start_time_);
   }
   QueueResponse(refusal, false);
   last_activity_time_ = clock_.GetTime();
@@ -172,7 +172,7 @@ void HttpSession::StartRequest() {
 }
 
 size_t HttpSession::ParseInput(std::string_view bytes) {
-  if (received_size_ == 0) usage_.RecordRequestStart(last_activity_time_);
+  if (received_size_ == 0) usage_.RecordRequestStart(request_start_time_ = last_activity_time_);
   size_t size = parser_->ParseBytes(bytes);
   if (parser_->IsPaused() && ClassifyTarget(request_.target) == Endpoint::kIngest) {
     SetState(State::kAdmitting);
@@ -309,7 +309,7 @@ Task<ServerResponse> HttpSession::AnswerRequest() {
   usage_.RecordResponse(response.status_code == 429, clock_.GetTime());
   if (response.status_code == 429) {
     EndStalledUploads();
-    co_await admission.DelayRefusal();
+    co_await admission.DelayRefusal(request_start_time_);
   }
   co_return response;
 }

@@ -75,6 +75,7 @@ class HttpSession final : private ConnectionHandler {
   // Until when the request's input has kept up each of the two minimum rates.
   TimePoint progress_time_;
   TimePoint overload_progress_time_;
+  TimePoint request_start_time_ = clock_.GetTime();
   TimePoint request_end_time_;
   size_t received_size_ = 0;  // Of the current request.
   Signal progress_;           // A request has finished parsing, or the send queue has drained.

@@ -3,18 +3,16 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <array>
-#include <cmath>
 
 #include "common/hash.h"
 
 namespace waybill {
 namespace {
 
-// A request, and so a refusal, takes about as much CPU time as this many bytes of events.
+// A request takes about as much CPU time as this many bytes of events.
 constexpr size_t kRequestCost = 8 * kKiB;
-// Refusals get one part in this many of the CPU time.
-constexpr int kRefusalShareDivisor = 10;
-constexpr Duration kMinTimerDelay = 100us;
+// About ten times the CPU time of a refusal.
+constexpr Duration kRefusalInterval = 1ms;
 constexpr size_t kCompressionRatio = 8;
 
 uint64_t ComputeFlowId(const ServerRequest& request, RequestAdmission::ConnectionState connection,
@@ -74,11 +72,10 @@ RequestAdmission::WritePermit::~WritePermit() {
   }
   const bool is_measuring = queue.GetWaiterCount() > 0 && limit.ShouldMeasureBase(wall_time_us);
   queue.SetCapacity(is_measuring ? WriteLimit::kMinBytes : limit.GetByteCount());
-  if (confirmation_time_) owner_.AddAdmittedCost(cost_);
   // The shards may still work for a client that has left.
   if (!has_response_ && ticket_) {
     owner_.tasks_.Spawn(
-        HoldTicket(owner_.clock_, *std::move(ticket_), std::min(latency, kMaxDelay)));
+        HoldTicket(owner_.clock_, std::move(ticket_), std::min(latency, kMaxDelay)));
   }
 }
 
@@ -95,36 +92,17 @@ Task<Status> RequestAdmission::AdmitWrite(const ServerRequest& request,
   co_return OkStatus();
 }
 
-bool RequestAdmission::TryAdmitLookup() { return lookups_.TryStart(); }
-
 Task<Status> RequestAdmission::AdmitLookup(const ServerRequest& request,
                                            ConnectionState connection) {
-  CO_RETURN_IF_ERROR(
-      co_await lookups_.WaitForStart({.flow_id = ComputeFlowId(request, connection, 0)}));
-  AddAdmittedCost(kRequestCost);
-  co_return OkStatus();
+  return lookups_.WaitForStart({.flow_id = ComputeFlowId(request, connection, 0)});
 }
 
-// By Little's law, delaying each of n refusals by n / rate lets them leave at that rate.
-Task<> RequestAdmission::DelayRefusal() {
-  using Seconds = std::chrono::duration<double>;
-  const double useful_rate = AddAdmittedCost(0) / kRequestCost / Seconds(kMaxDelay).count();
-  const double idle_rate = 1 / Seconds(std::max(timer_delay_, kMinTimerDelay)).count();
-  const Seconds delay(double(delayed_refusal_count_) * kRefusalShareDivisor /
-                      (useful_rate + idle_rate));
-  const TimePoint end_time =
-      clock_.GetTime() + std::min(std::chrono::duration_cast<Duration>(delay), kMaxDelay);
-  ++delayed_refusal_count_;
+// By Little's law, delaying each of n refusals by n intervals lets one leave in each interval.
+Task<> RequestAdmission::DelayRefusal(TimePoint arrival_time) {
+  const Duration delay =
+      delayed_refusal_count_++ * (kRefusalInterval + clock_.GetSchedulingDelay());
   const absl::Cleanup end_delay = [this] { --delayed_refusal_count_; };
-  co_await SleepUntil(clock_, end_time);
-  timer_delay_ += (clock_.GetTime() - end_time - timer_delay_) / 8;
-}
-
-double RequestAdmission::AddAdmittedCost(size_t cost) {
-  const TimePoint now = clock_.GetTime();
-  const Duration age = now - std::exchange(admission_time_, now);
-  admitted_cost_ = admitted_cost_ * std::exp(-std::abs(age / (1.0 * kMaxDelay))) + double(cost);
-  return admitted_cost_;
+  co_await SleepUntil(clock_, arrival_time + std::min(delay, kMaxDelay));
 }
 
 }  // namespace waybill

@@ -29,7 +29,7 @@ class RequestAdmission {
 
    private:
     RequestAdmission& owner_;
-    std::optional<AdmissionQueue::Ticket> ticket_;  // Until the batch is an outlier.
+    AdmissionQueue::Ticket ticket_;  // Until the batch is an outlier.
     const size_t cost_;
     bool has_response_ = false;
     TimerId outlier_timer_;
@@ -61,28 +61,22 @@ class RequestAdmission {
   Task<Status> AdmitWrite(const ServerRequest& request, std::optional<size_t> body_size,
                           ConnectionState connection, std::optional<WritePermit>& permit);
   // Returns false if AdmitLookup must decide.
-  bool TryAdmitLookup();
+  bool TryAdmitLookup() { return lookups_.TryStart(); }
   Task<Status> AdmitLookup(const ServerRequest& request, ConnectionState connection);
   // Precedes each 429. A client that ignores Retry-After returns at once, so only the time until
   // its response bounds the cost of its refusals.
-  Task<> DelayRefusal();
+  Task<> DelayRefusal(TimePoint arrival_time);
 
   const WriteLimit& GetWriteLimit() const { return write_limit_; }
   const AdmissionQueue& GetWriteQueue() const { return writes_; }
   const AdmissionQueue& GetLookupQueue() const { return lookups_.GetQueue(); }
 
  private:
-  // Adds cost to admitted_cost_, and returns the sum.
-  double AddAdmittedCost(size_t cost);
-
   Clock& clock_;
   WriteLimit write_limit_;
   AdmissionQueue writes_{clock_, "the cluster's writers", write_limit_.GetByteCount(), kMaxDelay};
-  LoopAdmission lookups_{clock_, kMaxDelay};
-  double admitted_cost_ = 0;  // Decays exponentially, to the cost of about one kMaxDelay.
-  TimePoint admission_time_;
-  size_t delayed_refusal_count_ = 0;
-  Duration timer_delay_{};  // A mean, which shows how scarce CPU time is.
+  LoopAdmission lookups_{clock_};
+  int64_t delayed_refusal_count_ = 0;
   TaskScope tasks_;
 };
 

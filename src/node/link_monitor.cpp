@@ -124,7 +124,8 @@ Task<> LinkMonitor::MonitorLink(proto::Process process, Link& link) {
     }
     failure_count = status.ok() ? 0 : std::min(failure_count + 1, kMinDownFailureCount);
     if (status.ok() || failure_count == kMinDownFailureCount) link.result = status;
-    co_await SleepUntilTick(clock_, status.ok() ? kHealthCheckInterval : kTickInterval);
+    const Duration interval = status.ok() ? kHealthCheckInterval : kTickInterval;
+    co_await SleepUntilTick(clock_, clock_.GetCheckInterval(interval));
   }
 }
 

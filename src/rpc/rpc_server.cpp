@@ -22,8 +22,6 @@ constexpr size_t kDisconnectQueueLimit = kResponseQueueLimit + kMaxFramePayloadS
 constexpr Duration kProgressReportInterval = 25ms;
 // A first read of this size may be a full TCP window, after which the next takes a round trip.
 constexpr size_t kMinWindowByteCount = 12 * kKiB;
-// The gateway then still has time for another replica.
-constexpr Duration kMaxLookupDelay = 500ms;
 constexpr Duration kDrainPollInterval = 1ms;
 
 FrameHeader MakeReplyHeader(const FrameHeader& request, FrameKind kind) {
@@ -124,8 +122,7 @@ size_t RpcServer::Caller::GetQueuedByteCount() const {
   return session == nullptr ? 0 : session->GetQueuedByteCount();
 }
 
-RpcServer::RpcServer(Runtime& runtime)
-    : runtime_(runtime), lookups_(runtime.clock, kMaxLookupDelay) {}
+RpcServer::RpcServer(Runtime& runtime) : runtime_(runtime), lookups_(runtime.clock) {}
 
 RpcServer::~RpcServer() = default;
 

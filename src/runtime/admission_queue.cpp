@@ -11,10 +11,8 @@ constexpr size_t kMaxBypassCount = 2;
 
 }  // namespace
 
-std::optional<AdmissionQueue::Ticket> AdmissionQueue::TryAcquire(AdmissionRequest request) {
-  if (!HasRoom()) return std::nullopt;
-  request.cost = std::max<size_t>(request.cost, 1);
-  return MakeTicket(request);
+AdmissionQueue::Ticket AdmissionQueue::TryAcquire(AdmissionRequest request) {
+  return waiters_.empty() && used_capacity_ < capacity_ ? MakeTicket(request) : Ticket();
 }
 
 Status AdmissionQueue::CheckCapacity(const AdmissionRequest& request) {
@@ -32,9 +30,8 @@ Status AdmissionQueue::CheckCapacity(const AdmissionRequest& request) {
 }
 
 Task<StatusOr<AdmissionQueue::Ticket>> AdmissionQueue::Acquire(AdmissionRequest request) {
-  request.cost = std::max<size_t>(request.cost, 1);
   CO_RETURN_IF_ERROR(CheckCapacity(request));
-  if (HasRoom()) co_return MakeTicket(request);
+  if (Ticket ticket = TryAcquire(request)) co_return ticket;
   if (!flows_.contains(request.flow_id) && CanBypass(request)) {
     co_return MakeTicket(request, /*is_bypass=*/true);
   }
@@ -45,7 +42,7 @@ Task<StatusOr<AdmissionQueue::Ticket>> AdmissionQueue::Acquire(AdmissionRequest 
   Waiter waiter{request};
   const auto position = waiters_.emplace(flow.last_tag, &waiter);
   waiting_cost_ += request.cost;
-  const absl::Cleanup leave_queue = [&] {
+  absl::Cleanup leave_queue = [&] {
     const auto entry = flows_.find(request.flow_id);
     if (--entry->second.waiter_count == 0) flows_.erase(entry);
     if (waiter.ticket) return;
@@ -54,9 +51,10 @@ Task<StatusOr<AdmissionQueue::Ticket>> AdmissionQueue::Acquire(AdmissionRequest 
   };
   const TimePoint start_time = clock_.GetTime();
   co_await waiter.admitted.WaitUntil(clock_, std::min(request.deadline, start_time + GetMaxWait()));
+  std::move(leave_queue).Invoke();
   if (!waiter.ticket || request.deadline <= clock_.GetTime()) co_return Refuse();
   overload_count_ += clock_.GetTime() - start_time > max_delay_ / 10;
-  co_return std::move(*waiter.ticket);
+  co_return std::move(waiter.ticket);
 }
 
 void AdmissionQueue::SetCapacity(size_t capacity) {
@@ -79,29 +77,21 @@ Duration AdmissionQueue::GetMaxWait() const {
 }
 
 AdmissionQueue::Ticket AdmissionQueue::MakeTicket(const AdmissionRequest& request, bool is_bypass) {
-  Ticket ticket;
-  ticket.queue_ = this;
-  ticket.start_time_ = clock_.GetTime();
-  if (is_bypass) {
-    ++bypass_count_;
-  } else {
-    ticket.cost_ = request.cost;
-    used_capacity_ += request.cost;
-    last_flow_id_ = request.flow_id;
-  }
-  return ticket;
+  const size_t cost = is_bypass ? 0 : std::max<size_t>(request.cost, 1);
+  used_capacity_ += cost;
+  bypass_count_ += is_bypass;
+  if (!is_bypass) last_flow_id_ = request.flow_id;
+  return {this, TicketReleaser{cost, clock_.GetTime()}};
 }
 
-void AdmissionQueue::ReleaseTicket(const Ticket& ticket) {
-  WAYBILL_CHECK(used_capacity_ >= ticket.cost_);
+void AdmissionQueue::ReleaseTicket(size_t cost, TimePoint start_time) {
   // The tickets that were held together are one observation, so one pause refuses nothing.
-  const auto weight =
-      int64_t(4 * std::max(capacity_, used_capacity_) / std::max<size_t>(ticket.cost_, 1));
-  mean_hold_time_ += (clock_.GetTime() - ticket.start_time_ - mean_hold_time_) /
-                     std::min(weight, ++release_count_);
-  used_capacity_ -= ticket.cost_;
+  const auto weight = int64_t(4 * std::max(capacity_, used_capacity_) / std::max<size_t>(cost, 1));
+  mean_hold_time_ +=
+      (clock_.GetTime() - start_time - mean_hold_time_) / std::min(weight, ++release_count_);
+  used_capacity_ -= cost;
   AdmitWaiters();
-  if (ticket.cost_ > 0) return;
+  if (cost > 0) return;
   --bypass_count_;
   const auto position = std::ranges::find_if(waiters_, [this](const auto& entry) {
     return entry.second->request.flow_id != last_flow_id_ && IsCheap(entry.second->request);

@@ -4,7 +4,7 @@
 
 #include <bit>
 #include <map>
-#include <optional>
+#include <memory>
 #include <string_view>
 
 #include "common/status.h"
@@ -25,28 +25,14 @@ constexpr uint64_t GetSizeClass(size_t size) { return std::bit_width(size) / 2; 
 // nothing, and one that would wait too long is refused on arrival. Event loop thread only.
 class AdmissionQueue {
  public:
-  // A share of the capacity, released on destruction. It must not outlive the queue.
-  class Ticket {
-   public:
-    Ticket() = default;
-    Ticket(Ticket&& other) noexcept { *this = std::move(other); }
-    Ticket& operator=(Ticket&& other) noexcept {
-      std::swap(queue_, other.queue_);
-      std::swap(cost_, other.cost_);
-      std::swap(start_time_, other.start_time_);
-      return *this;
-    }
-    ~Ticket() {
-      if (queue_ != nullptr) queue_->ReleaseTicket(*this);
-    }
+  struct TicketReleaser {
+    void operator()(AdmissionQueue* queue) const { queue->ReleaseTicket(cost, start_time); }
 
-   private:
-    friend AdmissionQueue;
-
-    AdmissionQueue* queue_ = nullptr;
-    size_t cost_ = 0;  // 0 for a ticket that bypasses the capacity.
-    TimePoint start_time_;
+    size_t cost;  // 0 for a ticket that bypasses the capacity.
+    TimePoint start_time;
   };
+  // A share of the capacity, released on destruction. It must not outlive the queue.
+  using Ticket = std::unique_ptr<AdmissionQueue, TicketReleaser>;
 
   // resource is a literal that completes "too many requests wait for ...". A request is admitted
   // while less than capacity is in use, whatever its cost. max_delay bounds its wait plus the time
@@ -61,8 +47,8 @@ class AdmissionQueue {
   AdmissionQueue(const AdmissionQueue&) = delete;
   AdmissionQueue& operator=(const AdmissionQueue&) = delete;
 
-  // Succeeds if the resource has room, whatever the deadline.
-  std::optional<Ticket> TryAcquire(AdmissionRequest request = {});
+  // Null unless the resource has room, whatever the deadline.
+  Ticket TryAcquire(AdmissionRequest request = {});
   // Fails only with a refusal whose reason is kOverloaded.
   Task<StatusOr<Ticket>> Acquire(AdmissionRequest request = {});
   // Returns the refusal that Acquire would give at once, or OK.
@@ -78,7 +64,7 @@ class AdmissionQueue {
  private:
   struct Waiter {
     AdmissionRequest request;
-    std::optional<Ticket> ticket;
+    Ticket ticket;
     Signal admitted;
   };
   using WaiterMap = std::multimap<uint64_t, Waiter*>;
@@ -87,12 +73,11 @@ class AdmissionQueue {
     size_t waiter_count = 0;
   };
 
-  bool HasRoom() const { return waiters_.empty() && used_capacity_ < capacity_; }
   bool IsCheap(const AdmissionRequest& request) const { return 8 * request.cost <= used_capacity_; }
   bool CanBypass(const AdmissionRequest& request) const;
   Duration GetMaxWait() const;
   Ticket MakeTicket(const AdmissionRequest& request, bool is_bypass = false);
-  void ReleaseTicket(const Ticket& ticket);
+  void ReleaseTicket(size_t cost, TimePoint start_time);
   void AdmitWaiters();
   void AdmitWaiter(WaiterMap::iterator position, bool is_bypass);
   Status Refuse();

@@ -27,6 +27,9 @@ inline constexpr Duration kTickInterval = 100ms;
 // Time and timers. Only the event loop thread may call these methods, apart from GetTime.
 class Clock {
  public:
+  // Above a scheduler's time slice.
+  static constexpr Duration kStarvationDelay = 10ms;
+
   virtual ~Clock() = default;
 
   // Monotonic, and keeps running while the process or machine is suspended (CLOCK_BOOTTIME).
@@ -45,8 +48,22 @@ class Clock {
     return now + interval - (now.time_since_epoch() + tick_phase_) % interval;
   }
 
+  // A mean of how late the timers have run in about the last second.
+  Duration GetSchedulingDelay() const { return scheduling_delay_; }
+  // Whether the process gets much less CPU time than it needs. One pause does not make it so.
+  bool IsStarved() const { return scheduling_delay_ > kStarvationDelay; }
+  // For a periodic check that no failover waits for. Those of a starved process would otherwise
+  // take all of its CPU time (journal/starvation.md).
+  Duration GetCheckInterval(Duration normal_interval) const;
+
  protected:
+  void RecordTimerDelay(Duration delay, TimePoint now);
+
   Duration tick_phase_{};  // Keeps the processes of one host from waking together.
+
+ private:
+  Duration scheduling_delay_{};
+  TimePoint delay_sample_time_;
 };
 
 }  // namespace waybill

@@ -10,18 +10,16 @@ namespace waybill {
 // iterations, so a commit or a peer's message waits for those few, however many others are queued.
 class LoopAdmission {
  public:
-  LoopAdmission(Clock& clock, Duration max_delay);
-  ~LoopAdmission();
+  explicit LoopAdmission(Clock& clock);
+  ~LoopAdmission() { clock_.CancelTimer(timer_); }
 
   // Returns whether a lookup may start now.
-  bool TryStart();
+  bool TryStart() { return HoldTicket(queue_.TryAcquire()); }
   Task<Status> WaitForStart(AdmissionRequest request);
-
   const AdmissionQueue& GetQueue() const { return queue_; }
 
  private:
-  void HoldTicket(AdmissionQueue::Ticket ticket);
-  void EndIteration(TimePoint start_time);
+  bool HoldTicket(AdmissionQueue::Ticket ticket);
 
   Clock& clock_;
   AdmissionQueue queue_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <condition_variable>
 #include <mutex>
 
@@ -7,36 +8,45 @@ namespace waybill::internal {
 
 // Divides a saturated disk between lanes. While a job that an acknowledgement needs is running,
 // each other lane has one blocking read at a time, so it neither fills the disk's queue nor
-// starves. The kernel cannot do this: the request limits of cloud disks and cgroups ignore I/O
-// priorities.
+// starves. The request limits of cloud disks and cgroups ignore the kernel's I/O priorities.
 class ReadPriority {
  public:
-  // The state of one yielding lane.
+  // Held during a read that may block. It has no effect on a thread that does not yield.
+  struct ReadSlot {
+    ReadSlot() {
+      if (own_lane == nullptr) return;
+      std::unique_lock lock(own_lane->owner.mutex_);
+      own_lane->may_read.wait(
+          lock, [] { return own_lane->read_count == 0 || own_lane->owner.urgent_job_count_ == 0; });
+      ++own_lane->read_count;
+    }
+    ReadSlot(const ReadSlot&) = delete;
+    ~ReadSlot() {
+      if (own_lane == nullptr) return;
+      const std::lock_guard lock(own_lane->owner.mutex_);
+      if (--own_lane->read_count == 0) own_lane->may_read.notify_one();
+    }
+  };
+
+  void AddUrgentJobs(int job_count) {
+    const std::lock_guard lock(mutex_);
+    if ((urgent_job_count_ += job_count) > 0) return;
+    for (LaneReads& lane : lanes_) lane.may_read.notify_all();
+  }
+  // Applies to the calling thread, which must end before this object does.
+  void MakeThreadYield(bool is_background) { own_lane = &lanes_[is_background]; }
+
+ private:
   struct LaneReads {
-    ReadPriority& priority;
-    size_t read_count = 0;
+    ReadPriority& owner;
+    size_t read_count;
     std::condition_variable may_read;
   };
 
-  // Held during a read that may block. It has no effect on a thread that does not yield.
-  class ReadSlot {
-   public:
-    ReadSlot();
-    ReadSlot(const ReadSlot&) = delete;
-    ReadSlot& operator=(const ReadSlot&) = delete;
-    ~ReadSlot();
-  };
-
-  void BeginUrgentJob();
-  void EndUrgentJob();
-  // Applies to the calling thread, which must end before this object does.
-  void MakeThreadYield(bool is_background);
-
- private:
+  static inline thread_local LaneReads* own_lane = nullptr;
   std::mutex mutex_;
-  size_t urgent_job_count_ = 0;
-  LaneReads interactive_reads_{*this};
-  LaneReads background_reads_{*this};
+  int urgent_job_count_ = 0;
+  std::array<LaneReads, 2> lanes_{{{*this}, {*this}}};
 };
 
 }  // namespace waybill::internal

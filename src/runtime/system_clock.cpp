@@ -40,8 +40,10 @@ void SystemClock::RunDueTimers() {
     const TimerId timer = timers_.FindFirstTimer();
     if (timer.deadline > last_run_time_ || timer.sequence > last_due_sequence) break;
     // A later timer may have been overdue when it was started.
-    if (timer.sequence <= last_waiting_sequence_)
+    if (timer.sequence <= last_waiting_sequence_) {
       timer_delays_.Record(last_run_time_ - timer.deadline);
+      RecordTimerDelay(last_run_time_ - timer.deadline, last_run_time_);
+    }
     timers_.ExtractTimer(timer)();
     RunReadyCoroutines();
   }

@@ -96,9 +96,9 @@ class ThreadPool::LaneThreads {
     }
     const bool is_urgent = lane == Lane::kDuplicateCheck;
     while (std::unique_ptr<Job> job = TakeJob()) {
-      if (is_urgent) priority.BeginUrgentJob();
+      if (is_urgent) priority.AddUrgentJobs(1);
       job->work();
-      if (is_urgent) priority.EndUrgentJob();
+      if (is_urgent) priority.AddUrgentJobs(-1);
       --unfinished_job_count_;
       pool_.QueueCompletion(std::move(job));
     }

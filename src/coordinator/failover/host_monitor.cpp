@@ -128,11 +128,12 @@ Task<> HostMonitor::MonitorPeer(Peer& peer) {
     const TimePoint now = clock_.GetTime();
     peer.round_trip.AddSample(now - due_time, now);
     if (report->has_anomaly()) pacer_.RequestDenseProbes(now);
+    pacer_.RecordPeerDelay(1us * report->loop_delay().recent_us());
     RecordLoss(peer);
     peer.report = *std::move(report);
     peer.report_expiry_time = now + kHealthCallTimeout;
     if (peer.address == state_.GetAppenderAddress()) {
-      due_time = std::max(now, due_time + kCallInterval);
+      due_time = std::max(now, due_time + pacer_.GetMinInterval(clock_, kCallInterval));
     } else {
       due_time = co_await pacer_.WaitForNextProbe(clock_, due_time, kCallInterval);
     }

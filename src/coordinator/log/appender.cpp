@@ -112,7 +112,7 @@ TimePoint Appender::GetAppendTime() const {
 TimePoint Appender::GetPollTime() const {
   if (has_unread_records_) return last_access_time_;
   if (!IsActive() || !follower_.GetStopStatus().ok()) {
-    return last_access_time_ + kTickInterval;
+    return last_access_time_ + runtime_.clock.GetCheckInterval(kTickInterval);
   }
   return queue_.empty() ? last_access_time_ + kAppenderPollInterval : TimePoint::max();
 }

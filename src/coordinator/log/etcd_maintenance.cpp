@@ -68,7 +68,8 @@ Task<> EtcdMaintenance::FollowMembers() {
     } else if (!promotion || promotion->IsEmpty()) {
       promotion.emplace().Spawn(PromoteCaughtUpLearner(list.members()));
     }
-    co_await SleepFor(runtime_.clock, is_degraded ? kDegradedPollInterval : kMemberPollInterval);
+    const Duration interval = is_degraded ? kDegradedPollInterval : kMemberPollInterval;
+    co_await SleepFor(runtime_.clock, runtime_.clock.GetCheckInterval(interval));
   }
 }
 

@@ -32,10 +32,16 @@ class ProbePacer {
     dense_end_time_ = std::max(dense_end_time_, now + duration);
   }
   bool HasAnomaly(TimePoint now) const { return now < anomaly_end_time_; }
+  // A starved host measures itself at the full rate only if another could take its roles.
+  void RecordPeerDelay(Duration delay) { is_peer_starved_ = delay > Clock::kStarvationDelay; }
+  Duration GetMinInterval(const Clock& clock, Duration dense_interval) const {
+    return is_peer_starved_ ? clock.GetCheckInterval(dense_interval) : dense_interval;
+  }
 
   // Waits for the probe that follows the one at last_time, and returns when it was due.
   Task<TimePoint> WaitForNextProbe(Clock& clock, TimePoint last_time, Duration dense_interval) {
-    TimePoint due_time = std::max(clock.GetTime(), last_time + dense_interval);
+    TimePoint due_time =
+        std::max(clock.GetTime(), last_time + GetMinInterval(clock, dense_interval));
     if (clock.GetTime() >= dense_end_time_) {
       const TimePoint sparse_time = std::max(due_time, last_time + kSparseFactor * dense_interval);
       co_await became_dense_.WaitUntil(clock, sparse_time);
@@ -55,6 +61,7 @@ class ProbePacer {
   std::optional<Duration> baseline_latency_;
   TimePoint anomaly_end_time_ = TimePoint::min();
   TimePoint dense_end_time_ = TimePoint::min();
+  bool is_peer_starved_ = false;
   Signal became_dense_;
 };
 

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <optional>
 
 #include "replica/write/erased_row_check.h"
 
@@ -13,9 +12,8 @@ namespace {
 // A new writer may lack the last part of the old one for the duration of a fetch.
 constexpr Duration kMissingPartTimeout = 150ms;
 constexpr Duration kMaxEventLoopTime = 500us;
-// A job costs its candidate rows, within these bounds.
-constexpr size_t kMinJobCost = 256;
-constexpr size_t kMaxJobCost = 1024;
+// A check of fewer candidate rows is cheap, and counts as a quarter of a job.
+constexpr size_t kMinCostlyRowCount = 256;
 // A job that finishes no step in one such interval has stalled. Two fit in a gateway's retry
 // window.
 constexpr Duration kProgressCheckInterval = 300ms;
@@ -51,24 +49,23 @@ DuplicateChecker::DuplicateChecker(NodeContext& context, ShardState& state, Peer
       state_(state),
       peers_(peers),
       reconciler_(reconciler),
-      queue_(context.runtime.clock, "the duplicate check", 4 * kMaxJobCost, 2s) {}
+      queue_(context.runtime.clock, "the duplicate check", /*capacity=*/16, 2s) {}
 
 Task<Status> DuplicateChecker::CheckBatch(std::shared_ptr<RowBatch> batch,
                                           LogIndex& checked_version, bool is_live,
                                           TimePoint deadline) {
-  std::optional<AdmissionQueue::Ticket> ticket;
+  AdmissionQueue::Ticket ticket;
   while (true) {
     CO_ASSIGN_OR_RETURN(CandidateParts candidates,
                         co_await WaitForCandidates(*batch, checked_version));
     bucket_loader_.RequestBuckets(candidates.parts_without_buckets);
     const LogIndex version = state_.GetVersion();
-    const bool is_cheap = candidates.row_count < kMinJobCost;
+    const bool is_cheap = candidates.row_count < kMinCostlyRowCount;
     std::vector<VisiblePart>& parts = candidates.parts;
     if (is_cheap && !ticket) CheckCachedParts(*batch, parts);
-    const size_t cost = std::clamp<size_t>(candidates.row_count, kMinJobCost, kMaxJobCost);
     // Behind the first checks, each commit would outdate a repeated one again.
-    const AdmissionRequest request{
-        cost, is_live + 2 * (checked_version > 0) + 4 * GetSizeClass(cost), deadline};
+    const AdmissionRequest request{is_cheap ? 1U : 4U,
+                                   is_live + 2U * (checked_version > 0) + 4U * is_cheap, deadline};
     if (!parts.empty() && !ticket) ticket = queue_.TryAcquire(request);
     if (!parts.empty() && !ticket) {
       // The selection would be outdated after the wait, and would keep retired parts in memory.
@@ -80,10 +77,11 @@ Task<Status> DuplicateChecker::CheckBatch(std::shared_ptr<RowBatch> batch,
     }
     if (!parts.empty()) {
       const auto job = std::make_shared<Job>();
-      job->ticket = *std::move(ticket);
-      // Lookups yield to a few reads, but not to a backfill.
+      job->ticket = std::move(ticket);
+      // Lookups yield to a few reads, but not to many. A backlog also yields CPU time to commits.
+      const Lane costly_lane = is_live ? Lane::kRead : Lane::kBackground;
       tasks_.Spawn(
-          RunJob(is_cheap ? Lane::kDuplicateCheck : Lane::kRead, job, batch, std::move(parts)));
+          RunJob(is_cheap ? Lane::kDuplicateCheck : costly_lane, job, batch, std::move(parts)));
       CO_RETURN_IF_ERROR(co_await job->result.TakeValue());
     }
     checked_version = version;

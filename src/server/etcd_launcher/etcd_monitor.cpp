@@ -102,7 +102,8 @@ Task<> EtcdMonitor::PollMember(std::string endpoint, Member& member) {
       if (clock.GetTime() >= down_time) member.is_up = false;
       if (!HasQuorum() && member.probe.IsEmpty()) member.probe.Spawn(ProbeProcess(member));
     }
-    co_await SleepFor(clock, list.ok() ? kHealthCheckInterval : kTickInterval);
+    co_await SleepFor(clock,
+                      clock.GetCheckInterval(list.ok() ? kHealthCheckInterval : kTickInterval));
   }
 }
 
@@ -112,7 +113,7 @@ Task<> EtcdMonitor::ProbeProcess(Member& member) {
   const std::set<std::string> peer_urls = {member.peer_url};
   const EtcdPeers peers = co_await ProbePeers(runtime_, tls_, peer_urls);
   member.is_running = peers.begin()->second.directory || peers.begin()->second.members;
-  co_await SleepFor(runtime_.clock, kSyncInterval);
+  co_await SleepFor(runtime_.clock, runtime_.clock.GetCheckInterval(kSyncInterval));
 }
 
 bool EtcdMonitor::HasQuorum() const {
@@ -180,7 +181,7 @@ Task<StatusOr<proto::CheckEtcdMembersResponse>> EtcdMonitor::CheckMembers(
 Task<> EtcdMonitor::PollPeerLinks(std::string endpoint, Member& member) {
   const auto client = CreateClient(runtime_, endpoint, tls_);
   for (TimePoint sample_time = TimePoint::min(); client.ok();) {
-    co_await SleepUntilTick(runtime_.clock, kSyncInterval);
+    co_await SleepUntilTick(runtime_.clock, runtime_.clock.GetCheckInterval(kSyncInterval));
     // A status shows the appender's samples, and each one costs etcd 6 ms of CPU time.
     const Duration interval =
         kLinkPollInterval * (log_.IsAppending() ? 1 : ProbePacer::kSparseFactor);

@@ -155,7 +155,7 @@ class Supervisor {
   // A member that was paused or partitioned returns without passing its launcher.
   Task<> StopIfExcluded(ProcessHandle etcd) {
     for (int stale_read_count = 0; !is_excluded_;) {
-      co_await SleepFor(runtime_.clock, kForkCheckInterval);
+      co_await SleepFor(runtime_.clock, runtime_.clock.GetCheckInterval(kForkCheckInterval));
       is_excluded_ = co_await CheckExclusion(stale_read_count);
     }
     WritePidFile(pid_path_, getpid()).IgnoreError();
@@ -218,7 +218,7 @@ class Supervisor {
     bool can_restart = false;
     while (!election_timeout_.ShouldGrow() && !(election_timeout_.ShouldReset() && can_restart)) {
       const TimePoint start_time = clock.GetTime();
-      co_await SleepFor(clock, kPollInterval);
+      co_await SleepFor(clock, clock.GetCheckInterval(kPollInterval));
       can_restart = co_await ObserveMembers(start_time);
       election_timeout_.SetFailedTermCount(elections_->GetFailedTermCount());
     }

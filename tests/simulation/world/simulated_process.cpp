@@ -112,7 +112,13 @@ TimerId SimulatedProcess::StartTimer(TimePoint deadline, Callback callback) {
   // Rounded up, so that no timer is early, and limited, so that the TimerId cannot overflow.
   const Duration time(int64_t(std::min<__int128>((uptime_ns * kMillion + rate_ppm - 1) / rate_ppm,
                                                  (TimePoint::max() - clock_origin_).count() / 2)));
-  const EventId id = scheduler_.ScheduleAt(time + stopped_duration_, std::move(callback), &owner_,
+  const Duration due_time = std::max(time + stopped_duration_, scheduler_.GetElapsedTime());
+  auto run_timer = [this, due_time, callback = std::move(callback)]() mutable {
+    const Duration now = scheduler_.GetElapsedTime();
+    RecordTimerDelay(now - due_time, TimePoint(now));
+    callback();
+  };
+  const EventId id = scheduler_.ScheduleAt(time + stopped_duration_, std::move(run_timer), &owner_,
                                            EventKind::kTimer);
   return {clock_origin_ + (id.time - stopped_duration_), id.sequence};
 }

@@ -36,7 +36,7 @@ class RequestAdmissionTest : public testing::Test {
     RequestAdmission& gateway = gateways_[runtime_.random() % gateways_.size()];
     std::optional<RequestAdmission::WritePermit> permit;
     if (!(co_await gateway.AdmitWrite({}, kBatchSize, {producer.host}, permit)).ok()) {
-      co_await gateway.DelayRefusal();
+      co_await gateway.DelayRefusal(start_time);
       ++producer.refusal_count;
       co_return is_saved.SetValue(false);
     }

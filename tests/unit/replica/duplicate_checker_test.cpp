@@ -12,7 +12,6 @@
 namespace waybill {
 namespace {
 
-using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
@@ -118,7 +117,7 @@ class DuplicateCheckerTest : public testing::Test, private WorkerPool {
  private:
   void SubmitJob(Lane lane, Callback work, Callback on_done) override {
     job_lanes_.push_back(lane);
-    if (lane == Lane::kRead) {
+    if (lane == Lane::kRead || lane == Lane::kBackground) {
       held_jobs_.emplace_back(std::move(work), std::move(on_done));
     } else {
       base_.workers.SubmitJob(lane, std::move(work), std::move(on_done));
@@ -137,7 +136,7 @@ TEST_F(DuplicateCheckerTest, CostlyChecksAreBoundedAndDoNotDelayALateRow) {
   for (int count = 0; count < 10; ++count) {
     EXPECT_EQ(StartCheck(0, kStoredRowCount).result, std::nullopt);
   }
-  EXPECT_THAT(job_lanes_, ElementsAre(Lane::kRead, Lane::kRead, Lane::kRead, Lane::kRead));
+  EXPECT_THAT(job_lanes_, std::vector(4, Lane::kBackground));
 
   const Check& live_check = StartCheck(kStoredRowCount - 1, 21);
   EXPECT_EQ(live_check.result, OkStatus());
@@ -163,6 +162,7 @@ TEST_F(DuplicateCheckerTest, BackfillDoesNotDelayALiveBatchWithManyLateRows) {
   for (int count = 0; count < 10; ++count) StartCheck(0, kStoredRowCount);
   const Check& live_check = StartCheck(0, kStoredRowCount, /*is_live=*/true);
   EXPECT_THAT(job_lanes_, SizeIs(5));
+  EXPECT_EQ(job_lanes_.back(), Lane::kRead);
   ReleaseBackfillJobs();
   EXPECT_EQ(live_check.result, OkStatus());
 }

@@ -127,7 +127,7 @@ TEST_F(AdmissionQueueTest, RandomCancellationsLeakNothing) {
 }
 
 TEST_F(AdmissionQueueTest, LoopStartsAFewLookupsInEachIteration) {
-  LoopAdmission admission(clock_, 1s);
+  LoopAdmission admission(clock_);
   int start_count = 0;
   while (admission.TryStart()) ++start_count;
   EXPECT_EQ(start_count, 8);
