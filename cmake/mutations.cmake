@@ -74,10 +74,10 @@ waybill_add_mutation(no_segment_path_check storage segment_file.cpp
 waybill_add_mutation(no_write_cutoff replica write/writer.cpp
   "CheckNotExpired(batch.GetMinTime(), cutoff_us)" "OkStatus()")
 # With both, a paused node renames a file of zeros over a part of a backup that has finished.
-waybill_add_mutation(recreated_download storage staged_download.cpp
+waybill_add_mutation(recreated_download backup directory_storage.cpp
   "OpenMode::kUpdate" "OpenMode::kWrite")
 waybill_add_mutation(no_publish_lock backup part_upload.cpp
-  "PublishStagedFile(directory_, backup_name_," "file_system.RenameFile(")
+  "PublishStagedFile(directory_, backup_name_, *file_)" "file_->PublishFile()")
 waybill_add_mutation(early_log_format manifest cluster_state_pages.cpp
   "GetFormatNumbers(topology_->GetMessage().cluster_version())" "kMaxReadableFormats")
 waybill_add_mutation(early_metadata_format manifest topology.cpp

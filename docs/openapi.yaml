@@ -536,8 +536,12 @@ paths:
                 shards: {type: array, maxItems: 2, items: {$ref: "#/components/schemas/ShardId"}}
                 node: {type: string}
                 target_node: {type: string, description: For replace_node.}
-                directory: {type: string, description: "For backup and restore: a path that every node shares."}
+                directory: {type: string, description: "For backup and restore: a path that every node shares, or s3://BUCKET/PREFIX."}
                 backup: {type: string, description: "For restore: the backup's name."}
+                from: {type: string, description: "For restore: only the events from this event_time on."}
+                to: {type: string, description: "For restore: only the events before this event_time."}
+                timezone: {type: string, description: The IANA zone of from and to if they have no offset.}
+                shipment_id: {type: string, description: "For restore: only this shipment's events."}
                 dry_run: {type: boolean, default: false, description: "Returns the plan, and changes nothing."}
                 request_id: {type: string, description: A request that repeats it returns the same operation.}
                 allow_data_loss: {type: boolean, default: false, description: "For forget_node: also if the node may hold the only copies of events."}
@@ -1543,6 +1547,9 @@ components:
         uncertain_duplicates: {$ref: "#/components/schemas/UncertainDuplicates"}
         expired: {type: integer, format: int64, description: For a restore.}
         has_uncounted_events: {type: boolean, description: "Present if a restore has ended early, and may have inserted more than it has counted."}
+        from: {type: string, format: date-time, description: For a partial restore.}
+        to: {type: string, format: date-time, description: For a partial restore.}
+        shipment_id: {type: string, description: For a partial restore.}
     Upgrade:
       type: object
       required: [cluster_version, target_version, can_finalize, outdated_processes]

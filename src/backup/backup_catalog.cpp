@@ -93,6 +93,9 @@ StatusOr<LoadedBackup> LoadBackup(const BackupDirectory& directory, const std::s
       return descriptor.status();
     ASSIGN_OR_RETURN(FileNamesByBackup manifest_files, ListManifestFiles(directory));
     backup = RebuildDescriptor(directory, name, manifest_files[name]);
+    // Otherwise two attempts at a restore could number the manifests differently.
+    const auto transient_error = std::ranges::find_if(backup.file_errors, IsRetryable);
+    if (transient_error != backup.file_errors.end()) return *transient_error;
     if (backup.descriptor.manifests().empty()) return descriptor.status();
     backup.file_errors.push_back(descriptor.status());
     if (const Status status = CheckCoverage(backup.descriptor); !status.ok()) {
@@ -100,9 +103,9 @@ StatusOr<LoadedBackup> LoadBackup(const BackupDirectory& directory, const std::s
           AddContext(status, "a manifest is lost, and its events are not counted"));
     }
   }
-  const auto identified = BackupDirectory::Open(directory.GetFileSystem(), directory.GetPath());
-  if (IsRetryable(identified.status())) return identified.status();
-  if (!identified.ok()) backup.file_errors.push_back(identified.status());
+  Status identity_status = directory.CheckIdentity();
+  if (IsRetryable(identity_status)) return identity_status;
+  if (!identity_status.ok()) backup.file_errors.push_back(std::move(identity_status));
   return backup;
 }
 

@@ -29,10 +29,12 @@ class Deletion {
   StatusOr<DeletionResult> Run() && {
     RETURN_IF_ERROR(SelectBackups());
     RETURN_IF_ERROR(CheckKeptCount());
+    std::vector<std::string> descriptor_paths;
+    descriptor_paths.reserve(result_.deleted_names.size());
     for (const std::string& name : result_.deleted_names) {
-      RETURN_IF_ERROR(
-          RemoveFileUnderLock(directory_, options_.nonce, directory_.GetDescriptorPath(name)));
+      descriptor_paths.push_back(directory_.GetDescriptorPath(name));
     }
+    RETURN_IF_ERROR(RemoveFilesUnderLock(directory_, options_.nonce, descriptor_paths));
     // Also after an earlier deletion that crashed: a backup must not return without its parts.
     RETURN_IF_ERROR(SyncSubdirectory(BackupDirectory::kDescriptorsName));
     RETURN_IF_ERROR(RemoveUnreferencedFiles(BackupDirectory::kManifestsName, IsManifestFileName));
@@ -114,17 +116,18 @@ class Deletion {
   Status RemoveUnreferencedFiles(std::string_view subdirectory,
                                  bool (*is_candidate)(std::string_view)) {
     ASSIGN_OR_RETURN(const auto files, directory_.ListFiles(subdirectory));
+    std::vector<std::string> paths;
     for (const DirectoryEntry& file : files) {
-      const std::string path = directory_.GetPath(subdirectory, file.name);
+      std::string path = directory_.GetPath(subdirectory, file.name);
       if (file.is_directory || !is_candidate(file.name) ||
           path_hashes_.contains(ComputeChecksum(path)))
         continue;
-      // An operator may have broken the lock, and started a backup that reuses the file.
-      RETURN_IF_ERROR(RemoveFileUnderLock(directory_, options_.nonce, path));
+      paths.push_back(std::move(path));
       ++result_.removed_file_count;
       result_.removed_byte_count += file.size;
     }
-    return OkStatus();
+    // An operator may have broken the lock, and started a backup that reuses the files.
+    return RemoveFilesUnderLock(directory_, options_.nonce, paths);
   }
 
   const BackupDirectory& directory_;
@@ -140,8 +143,8 @@ Status CheckFilesPresent(const BackupDirectory& directory, const std::string& na
   if (!backup.file_errors.empty()) return backup.file_errors.front();
   for (const proto::BackupManifestReference& reference : backup.descriptor.manifests()) {
     ASSIGN_OR_RETURN(const auto manifest, directory.ReadManifest(name, reference));
-    for (const proto::ManifestEntry& entry : manifest.entries()) {
-      RETURN_IF_ERROR(directory.CheckPartIsPresent(FromProto(entry).part));
+    for (const auto& parts : BackupDirectory::GroupPartsForChecks(ListParts(manifest))) {
+      RETURN_IF_ERROR(directory.CheckPartsArePresent(parts));
     }
   }
   return OkStatus();

@@ -14,12 +14,17 @@ constexpr std::string_view kNamePattern = "00000000T000000.000Z";
 constexpr std::string_view kDescriptorSuffix = ".backup";
 // A manifest of this size has over a million entries.
 constexpr uint64_t kMaxRecordFileBytes = 128 * kMiB;
+// Keeps a job far below its timeout on a slow file system, whatever the size of the backup.
+constexpr size_t kMaxPartsPerCheck = 256;
 
 std::string FormatManifestFileName(std::string_view name,
                                    const proto::BackupManifestReference& reference) {
   return fmt::format("{}-{:016x}-{:016x}{}", name, reference.hash_range().first(),
                      reference.checksum(), BackupDirectory::kManifestSuffix);
 }
+
+// By hash, so that the parts of one shard are in few subdirectories.
+uint64_t GetSubdirectoryNumber(const PartInfo& info) { return info.hash_range.first >> 56; }
 
 Status CheckIsEmpty(FileSystem& file_system, const std::string& path) {
   ASSIGN_OR_RETURN(const auto entries, file_system.ListDirectory(path));
@@ -33,28 +38,6 @@ Status CheckIsEmpty(FileSystem& file_system, const std::string& path) {
                      entry.name);
   }
   return OkStatus();
-}
-
-// Never replaces an identity file, although a rename would, and many shared file systems have no
-// other atomic way to name a file. Of two callers, the one that stages its file later removes the
-// other's, unless that has been renamed, which it then sees.
-Status PublishIdentity(FileSystem& file_system, const std::string& path,
-                       const std::string& temporary_path, std::string_view bytes) {
-  RETURN_IF_ERROR(WriteAndSyncFile(file_system, temporary_path, bytes));
-  const std::string pattern =
-      fmt::format("{}.################{}", BackupDirectory::kIdentityName, kTemporarySuffix);
-  ASSIGN_OR_RETURN(const auto entries, file_system.ListDirectory(path));
-  for (const DirectoryEntry& entry : entries) {
-    const std::string entry_path = JoinPath(path, entry.name);
-    if (!MatchesPattern(entry.name, pattern) || temporary_path.ends_with(entry.name)) continue;
-    RETURN_IF_ERROR(RemoveFileIfPresent(file_system, entry_path));
-  }
-  const std::string identity_path = JoinPath(path, BackupDirectory::kIdentityName);
-  Status status = file_system.OpenFile(identity_path, OpenMode::kRead).status();
-  if (!absl::IsNotFound(status)) return status;
-  status = file_system.RenameFile(temporary_path, identity_path);
-  if (!absl::IsNotFound(status)) return status;
-  return MakeError(StatusCode::kUnavailable, "another node is initializing {}", path);
 }
 
 Status CheckEntries(const proto::BackupManifest& manifest, HashRange hash_range) {
@@ -119,6 +102,12 @@ Status CheckCoverage(const proto::BackupDescriptor& descriptor) {
   return MakeError(StatusCode::kDataLoss, "the hash ranges end before {:016x}", *next_hash);
 }
 
+std::vector<PartInfo> ListParts(const proto::BackupManifest& manifest) {
+  std::vector<PartInfo> parts;
+  for (const auto& entry : manifest.entries()) parts.push_back(FromProto(entry).part);
+  return parts;
+}
+
 void AddToTotals(const proto::BackupManifest& manifest, proto::BackupTotals& totals) {
   totals.set_part_count(totals.part_count() + manifest.entries_size());
   totals.set_row_count(totals.row_count() + manifest.row_count());
@@ -127,65 +116,88 @@ void AddToTotals(const proto::BackupManifest& manifest, proto::BackupTotals& tot
   }
 }
 
-StatusOr<BackupDirectory> BackupDirectory::Open(FileSystem& file_system, std::string path) {
-  proto::BackupDirectoryIdentity identity;
-  const Status status =
-      ReadRecordFile(file_system, JoinPath(path, kIdentityName), identity).status();
-  if (absl::IsNotFound(status)) {
-    return MakeError(StatusCode::kNotFound, "{} is not a backup directory: it has no file {}", path,
-                     kIdentityName);
-  }
-  RETURN_IF_ERROR(status);
-  return BackupDirectory(file_system, std::move(path), identity.cluster_id());
+StatusOr<std::vector<DirectoryEntry>> ListFilesIfPresent(FileSystem& file_system,
+                                                         const std::string& path) {
+  auto entries = file_system.ListDirectory(path);
+  if (absl::IsNotFound(entries.status())) return std::vector<DirectoryEntry>();
+  return entries;
 }
 
-StatusOr<BackupDirectory> BackupDirectory::OpenForReading(FileSystem& file_system,
+StatusOr<ClusterId> BackupDirectory::ReadIdentity() const {
+  proto::BackupDirectoryIdentity identity;
+  const Status status = ReadRecordFile(GetFileSystem(), GetPath(kIdentityName), identity).status();
+  if (absl::IsNotFound(status)) {
+    return MakeError(StatusCode::kNotFound, "{} is not a backup directory: it has no file {}",
+                     path_, kIdentityName);
+  }
+  RETURN_IF_ERROR(status);
+  return identity.cluster_id();
+}
+
+StatusOr<BackupDirectory> BackupDirectory::Open(const StorageSelector& storages,
+                                                const std::string& path) {
+  ASSIGN_OR_RETURN(auto storage, storages.SelectStorage(path));
+  BackupDirectory directory(std::move(storage), path);
+  ASSIGN_OR_RETURN(directory.cluster_id_, directory.ReadIdentity());
+  return directory;
+}
+
+StatusOr<BackupDirectory> BackupDirectory::OpenForReading(const StorageSelector& storages,
                                                           const std::string& path) {
-  StatusOr<BackupDirectory> opened = Open(file_system, path);
-  if (opened.ok()) return opened;
-  const std::optional<ClusterId> cluster_id =
-      BackupDirectory(file_system, path, 0).InferClusterId();
-  return cluster_id ? BackupDirectory(file_system, path, *cluster_id) : opened;
+  StatusOr<BackupDirectory> opened = Open(storages, path);
+  if (opened.ok() || IsRetryable(opened.status())) return opened;
+  ASSIGN_OR_RETURN(auto storage, storages.SelectStorage(path));
+  BackupDirectory directory(std::move(storage), path);
+  const std::optional<ClusterId> cluster_id = directory.InferClusterId();
+  if (!cluster_id) return opened;
+  directory.cluster_id_ = *cluster_id;
+  return directory;
 }
 
 std::optional<ClusterId> BackupDirectory::InferClusterId() const {
   for (const std::string& name : ListBackups().value_or(std::vector<std::string>())) {
     proto::BackupDescriptor descriptor;
-    if (ReadRecordFile(*file_system_, GetDescriptorPath(name), descriptor).ok()) {
+    if (ReadRecordFile(GetFileSystem(), GetDescriptorPath(name), descriptor).ok()) {
       return descriptor.cluster_id();
     }
   }
   for (const auto& subdirectory : ListPartSubdirectories().value_or(std::vector<std::string>())) {
     for (const auto& file : ListFiles(subdirectory).value_or(std::vector<DirectoryEntry>())) {
       if (!IsPartFileName(file.name)) continue;
-      const auto description = Part::DescribeFile(*file_system_, GetPath(subdirectory, file.name));
+      const auto description =
+          Part::DescribeFile(GetFileSystem(), GetPath(subdirectory, file.name));
       if (description.ok()) return description->cluster_id;
     }
   }
   return std::nullopt;
 }
 
-StatusOr<BackupDirectory> BackupDirectory::OpenOrCreate(FileSystem& file_system,
+Status BackupDirectory::CreateIdentity(ClusterId cluster_id, uint16_t format_version,
+                                       uint64_t nonce) const {
+  RETURN_IF_ERROR(GetFileSystem().CreateDirectories(path_));
+  RETURN_IF_ERROR(CheckIsEmpty(GetFileSystem(), path_));
+  proto::BackupDirectoryIdentity identity;
+  identity.set_cluster_id(cluster_id);
+  return storage_->CreateFileOnce(path_, kIdentityName,
+                                  EncodeBackupRecord(identity, format_version), nonce);
+}
+
+StatusOr<BackupDirectory> BackupDirectory::OpenOrCreate(const StorageSelector& storages,
                                                         const std::string& path,
                                                         ClusterId cluster_id,
                                                         uint16_t format_version, uint64_t nonce) {
-  if (absl::IsNotFound(Open(file_system, path).status())) {
-    RETURN_IF_ERROR(file_system.CreateDirectories(path));
-    proto::BackupDirectoryIdentity identity;
-    identity.set_cluster_id(cluster_id);
-    const std::string temporary_path =
-        fmt::format("{}/{}.{:016x}{}", path, kIdentityName, nonce, kTemporarySuffix);
-    Status status = CheckIsEmpty(file_system, path);
-    if (status.ok()) {
-      status = PublishIdentity(file_system, path, temporary_path,
-                               EncodeBackupRecord(identity, format_version));
-      status.Update(RemoveFileIfPresent(file_system, temporary_path));
-    }
+  ASSIGN_OR_RETURN(auto storage, storages.SelectStorage(path));
+  BackupDirectory directory(std::move(storage), path);
+  StatusOr<ClusterId> owner_id = directory.ReadIdentity();
+  if (absl::IsNotFound(owner_id.status())) {
+    const Status status = directory.CreateIdentity(cluster_id, format_version, nonce);
     // Another node may have initialized the directory meanwhile.
-    if (absl::IsNotFound(Open(file_system, path).status())) RETURN_IF_ERROR(status);
+    owner_id = directory.ReadIdentity();
+    if (absl::IsNotFound(owner_id.status())) RETURN_IF_ERROR(status);
   }
-  ASSIGN_OR_RETURN(BackupDirectory directory, Open(file_system, path));
+  ASSIGN_OR_RETURN(directory.cluster_id_, owner_id);
   RETURN_IF_ERROR(directory.CheckOwner(cluster_id));
+  FileSystem& file_system = directory.GetFileSystem();
   file_system.RestrictModes(path);
   // Its writer may have crashed, and subdirectories without an identity would look foreign.
   RETURN_IF_ERROR(file_system.SyncDirectory(path));
@@ -210,9 +222,7 @@ Status BackupDirectory::CheckOwner(ClusterId cluster_id) const {
 
 StatusOr<std::vector<DirectoryEntry>> BackupDirectory::ListFiles(
     std::string_view subdirectory) const {
-  auto entries = file_system_->ListDirectory(GetPath(subdirectory));
-  if (absl::IsNotFound(entries.status())) return std::vector<DirectoryEntry>();
-  return entries;
+  return ListFilesIfPresent(GetFileSystem(), GetPath(subdirectory));
 }
 
 StatusOr<std::vector<std::string>> BackupDirectory::ListBackups() const {
@@ -233,7 +243,7 @@ StatusOr<proto::BackupDescriptor> BackupDirectory::ReadDescriptor(const std::str
   RETURN_IF_ERROR(CheckBackupName(name));
   const std::string path = GetDescriptorPath(name);
   proto::BackupDescriptor descriptor;
-  RETURN_IF_ERROR(ReadRecordFile(*file_system_, path, descriptor).status());
+  RETURN_IF_ERROR(ReadRecordFile(GetFileSystem(), path, descriptor).status());
   Status status = CheckCoverage(descriptor);
   status.Update(CheckOwner(descriptor.cluster_id()));
   if (!status.ok()) return AddContext(status, path);
@@ -255,7 +265,7 @@ StatusOr<proto::BackupManifest> BackupDirectory::ReadManifest(
     std::string_view name, const proto::BackupManifestReference& reference) const {
   const std::string path = GetManifestPath(name, reference);
   proto::BackupManifest manifest;
-  const StatusOr<uint64_t> checksum = ReadRecordFile(*file_system_, path, manifest);
+  const StatusOr<uint64_t> checksum = ReadRecordFile(GetFileSystem(), path, manifest);
   if (absl::IsNotFound(checksum.status())) {
     return MakeError(StatusCode::kDataLoss, "manifest file {} is missing", path);
   }
@@ -274,16 +284,15 @@ StatusOr<proto::BackupManifestReference> BackupDirectory::ReadManifestReference(
     std::string_view file_name) const {
   proto::BackupManifest manifest;
   ASSIGN_OR_RETURN(const uint64_t checksum,
-                   ReadRecordFile(*file_system_, GetPath(kManifestsName, file_name), manifest));
+                   ReadRecordFile(GetFileSystem(), GetPath(kManifestsName, file_name), manifest));
   proto::BackupManifestReference reference;
   *reference.mutable_hash_range() = manifest.hash_range();
   reference.set_checksum(checksum);
   return reference;
 }
 
-// By hash, so that the parts of one shard are in few subdirectories.
 std::string BackupDirectory::GetPartSubdirectory(const PartInfo& info) {
-  return fmt::format("{}/{:02x}", kPartsName, info.hash_range.first >> 56);
+  return fmt::format("{}/{:02x}", kPartsName, GetSubdirectoryNumber(info));
 }
 
 std::string BackupDirectory::GetPartFileName(const PartInfo& info) {
@@ -311,22 +320,49 @@ StatusOr<std::vector<std::string>> BackupDirectory::ListPartSubdirectories() con
   return subdirectories;
 }
 
-Status BackupDirectory::CheckPartIsPresent(const PartInfo& info) const {
-  const std::string path = GetPartPath(info);
-  const auto file = file_system_->OpenFile(path, OpenMode::kRead);
-  if (absl::IsNotFound(file.status())) {
-    return MakeError(StatusCode::kDataLoss, "part file {} is missing", path);
+std::vector<std::vector<PartInfo>> BackupDirectory::GroupPartsForChecks(
+    std::vector<PartInfo> parts) {
+  // The order of their paths.
+  std::ranges::sort(parts, {}, [](const PartInfo& info) {
+    return std::tuple(GetSubdirectoryNumber(info), info.checksum, info.id);
+  });
+  std::vector<std::vector<PartInfo>> groups;
+  for (const PartInfo& info : parts) {
+    if (groups.empty() || groups.back().size() == kMaxPartsPerCheck) groups.emplace_back();
+    groups.back().push_back(info);
   }
-  RETURN_IF_ERROR(file.status());
-  ASSIGN_OR_RETURN(const uint64_t size, (*file)->GetSize());
-  if (size == info.byte_count) return OkStatus();
-  return MakeError(StatusCode::kDataLoss, "part file {} has {} bytes, expected {}", path, size,
-                   info.byte_count);
+  return groups;
+}
+
+StatusOr<std::vector<Status>> BackupDirectory::CheckEachPartIsPresent(
+    std::span<const PartInfo> parts) const {
+  std::vector<std::string> paths;
+  for (const PartInfo& info : parts) paths.push_back(GetPartPath(info));
+  ASSIGN_OR_RETURN(const BackupStorage::FileSizes sizes, storage_->GetFileSizes(paths));
+  std::vector<Status> statuses(parts.size());
+  for (size_t index = 0; index < parts.size(); ++index) {
+    if (absl::IsNotFound(sizes[index].status())) {
+      statuses[index] = MakeError(StatusCode::kDataLoss, "part file {} is missing", paths[index]);
+    } else if (!sizes[index].ok()) {
+      statuses[index] = sizes[index].status();
+    } else if (*sizes[index] != parts[index].byte_count) {
+      statuses[index] = MakeError(StatusCode::kDataLoss, "part file {} has {} bytes, expected {}",
+                                  paths[index], *sizes[index], parts[index].byte_count);
+    }
+  }
+  return statuses;
+}
+
+Status BackupDirectory::CheckPartsArePresent(std::span<const PartInfo> parts) const {
+  ASSIGN_OR_RETURN(const std::vector<Status> statuses, CheckEachPartIsPresent(parts));
+  for (const Status& status : statuses) RETURN_IF_ERROR(status);
+  return OkStatus();
 }
 
 std::shared_ptr<const Part> BackupDirectory::OpenPart(const PartInfo& info,
                                                       std::shared_ptr<PartCache> cache) const {
-  return Part::OpenFromFile(*file_system_, std::move(cache), GetPartPath(info), cluster_id_, info);
+  return Part::OpenFromFile(GetFileSystem(), std::move(cache), GetPartPath(info), cluster_id_,
+                            info);
 }
 
 std::string BackupDirectory::MakeStagingPrefix(std::string_view name, uint64_t nonce) {

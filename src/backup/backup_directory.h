@@ -1,4 +1,4 @@
-// The files of a directory of backups. See docs/formats/backup.md.
+// The files of a directory of backups, in a file system or a bucket. See docs/formats/backup.md.
 #pragma once
 
 #include <memory>
@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "backup/backup_storage.h"
 #include "manifest/manifest.h"
 #include "part/part.h"
 #include "proto/backup.pb.h"
@@ -19,6 +20,10 @@ Status CheckBackupName(std::string_view name);
 // hexadecimal one.
 bool MatchesPattern(std::string_view text, std::string_view pattern);
 
+// As FileSystem::ListDirectory, but a missing directory is empty.
+StatusOr<std::vector<DirectoryEntry>> ListFilesIfPresent(FileSystem& file_system,
+                                                         const std::string& path);
+
 // Copyable, thread-safe and blocking. A missing or damaged file of a backup is kDataLoss.
 class BackupDirectory {
  public:
@@ -26,21 +31,27 @@ class BackupDirectory {
   static constexpr std::string_view kDescriptorsName = "backups";
   static constexpr std::string_view kManifestsName = "manifests";
   static constexpr std::string_view kPartsName = "parts";
+  static constexpr std::string_view kErasuresName = "erasures";
   static constexpr std::string_view kLocksName = "locks";
   static constexpr std::string_view kStagingName = "staging";
   static constexpr std::string_view kManifestSuffix = ".manifest";
 
   // Changes nothing. Fails with kNotFound unless path is a backup directory.
-  static StatusOr<BackupDirectory> Open(FileSystem& file_system, std::string path);
+  static StatusOr<BackupDirectory> Open(const StorageSelector& storages, const std::string& path);
   // As Open, but a descriptor or a part can stand in for a damaged or missing identity file.
-  static StatusOr<BackupDirectory> OpenForReading(FileSystem& file_system, const std::string& path);
+  static StatusOr<BackupDirectory> OpenForReading(const StorageSelector& storages,
+                                                  const std::string& path);
   // Initializes path if it is absent or empty. Fails unless it then belongs to cluster_id, and
   // with kUnavailable if a concurrent initialization has interfered.
-  static StatusOr<BackupDirectory> OpenOrCreate(FileSystem& file_system, const std::string& path,
-                                                ClusterId cluster_id, uint16_t format_version,
-                                                uint64_t nonce);
+  static StatusOr<BackupDirectory> OpenOrCreate(const StorageSelector& storages,
+                                                const std::string& path, ClusterId cluster_id,
+                                                uint16_t format_version, uint64_t nonce);
 
-  FileSystem& GetFileSystem() const { return *file_system_; }
+  // Fails as Open would now.
+  Status CheckIdentity() const { return ReadIdentity().status(); }
+
+  BackupStorage& GetStorage() const { return *storage_; }
+  FileSystem& GetFileSystem() const { return storage_->GetFileSystem(); }
   const std::string& GetPath() const { return path_; }
   std::string GetPath(std::string_view subdirectory, std::string_view name = "") const;
   ClusterId GetClusterId() const { return cluster_id_; }
@@ -69,8 +80,12 @@ class BackupDirectory {
   // Relative to the directory.
   StatusOr<std::vector<std::string>> ListPartSubdirectories() const;
   std::string GetPartPath(const PartInfo& info) const;
-  // Fails unless the part has a file of the right size.
-  Status CheckPartIsPresent(const PartInfo& info) const;
+  // Cuts parts into lists whose checks are each short, and take few requests in a bucket.
+  static std::vector<std::vector<PartInfo>> GroupPartsForChecks(std::vector<PartInfo> parts);
+  // Returns a status for each part of such a list, which is OK if it has a file of the right size.
+  StatusOr<std::vector<Status>> CheckEachPartIsPresent(std::span<const PartInfo> parts) const;
+  // Returns the first error of those.
+  Status CheckPartsArePresent(std::span<const PartInfo> parts) const;
   // Performs no I/O. A read of the result keeps its file open.
   std::shared_ptr<const Part> OpenPart(
       const PartInfo& info,
@@ -80,15 +95,17 @@ class BackupDirectory {
   static std::string MakeStagingPrefix(std::string_view name, uint64_t nonce);
 
  private:
-  BackupDirectory(FileSystem& file_system, std::string path, ClusterId cluster_id)
-      : file_system_(&file_system), path_(std::move(path)), cluster_id_(cluster_id) {}
+  BackupDirectory(std::shared_ptr<BackupStorage> storage, std::string path)
+      : storage_(std::move(storage)), path_(std::move(path)) {}
 
+  StatusOr<ClusterId> ReadIdentity() const;
+  Status CreateIdentity(ClusterId cluster_id, uint16_t format_version, uint64_t nonce) const;
   // Null if no descriptor or part is readable.
   std::optional<ClusterId> InferClusterId() const;
 
-  FileSystem* file_system_;
+  std::shared_ptr<BackupStorage> storage_;
   std::string path_;
-  ClusterId cluster_id_;
+  ClusterId cluster_id_ = 0;
 };
 
 // The contents of a descriptor, manifest or identity file.
@@ -101,6 +118,8 @@ StatusOr<uint64_t> ReadRecordFile(FileSystem& file_system, const std::string& pa
 
 // Fails with kDataLoss unless the ranges ascend and cover every hash once.
 Status CheckCoverage(const proto::BackupDescriptor& descriptor);
+
+std::vector<PartInfo> ListParts(const proto::BackupManifest& manifest);
 
 void AddToTotals(const proto::BackupManifest& manifest, proto::BackupTotals& totals);
 

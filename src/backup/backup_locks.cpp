@@ -8,7 +8,6 @@
 
 #include "common/hash.h"
 #include "storage/file_operations.h"
-#include "storage/layout.h"
 
 namespace waybill {
 namespace {
@@ -21,7 +20,6 @@ constexpr std::string_view kBackupLockSuffix = "-backup";
 constexpr std::string_view kReleaseMarkerSuffix = "-0000000000000000-released";
 constexpr std::string_view kDeletionLockSuffix = "-deletion";
 constexpr std::string_view kStagedRecordName = "record";
-constexpr std::string_view kRemovedFileName = "removed";
 
 std::string GetBackupLockName(std::string_view name) {
   return fmt::format("{}{}", name, kBackupLockSuffix);
@@ -41,20 +39,13 @@ std::string_view GetOwnerName(std::string_view file_name) {
   return is_owned && CheckBackupName(name).ok() ? name : "";
 }
 
-bool IsLockName(std::string_view file_name) {
-  return (file_name.ends_with(kBackupLockSuffix) && !GetOwnerName(file_name).empty()) ||
-         MatchesPattern(file_name, fmt::format("################{}", kDeletionLockSuffix));
+bool IsDeletionLockName(std::string_view file_name) {
+  return MatchesPattern(file_name, fmt::format("################{}", kDeletionLockSuffix));
 }
 
-// entry is a file or a deletion's lock.
-Status RemoveEntry(const BackupDirectory& directory, std::string_view subdirectory,
-                   const DirectoryEntry& entry) {
-  FileSystem& file_system = directory.GetFileSystem();
-  const std::string path = directory.GetPath(subdirectory, entry.name);
-  if (!entry.is_directory) return RemoveFileIfPresent(file_system, path);
-  RETURN_IF_ERROR(RemoveFileIfPresent(file_system, JoinPath(path, kRemovedFileName)));
-  const Status status = file_system.RemoveDirectory(path);
-  return absl::IsNotFound(status) ? OkStatus() : status;
+bool IsLockName(std::string_view file_name) {
+  return (file_name.ends_with(kBackupLockSuffix) && !GetOwnerName(file_name).empty()) ||
+         IsDeletionLockName(file_name);
 }
 
 Status RemoveFiles(const BackupDirectory& directory, std::string_view subdirectory,
@@ -62,7 +53,10 @@ Status RemoveFiles(const BackupDirectory& directory, std::string_view subdirecto
   FileSystem& file_system = directory.GetFileSystem();
   ASSIGN_OR_RETURN(const auto files, directory.ListFiles(subdirectory));
   for (const DirectoryEntry& file : files) {
-    if (is_selected(file.name)) RETURN_IF_ERROR(RemoveEntry(directory, subdirectory, file));
+    if (!is_selected(file.name)) continue;
+    const std::string path = directory.GetPath(subdirectory, file.name);
+    RETURN_IF_ERROR(IsDeletionLockName(file.name) ? directory.GetStorage().RemoveRemovalLock(path)
+                                                  : RemoveFileIfPresent(file_system, path));
   }
   return files.empty() ? OkStatus() : file_system.SyncDirectory(directory.GetPath(subdirectory));
 }
@@ -102,7 +96,7 @@ Status ReleaseLocks(const BackupDirectory& directory, std::set<std::string> name
   RETURN_IF_ERROR(RemoveFiles(directory, kLocksName, [&](std::string_view file_name) {
     return is_selected(file_name) && !file_name.ends_with(kReleaseMarkerSuffix);
   }));
-  RETURN_IF_ERROR(RemoveFiles(directory, kStagingName, is_selected));
+  RETURN_IF_ERROR(directory.GetStorage().DiscardStagedFiles(directory.GetPath(), is_selected));
   for (const std::string& name : names) RETURN_IF_ERROR(FinishRelease(directory, name));
   return OkStatus();
 }
@@ -133,14 +127,13 @@ Status CheckIsLatest(const BackupDirectory& directory, const std::string& name) 
 
 Status PublishRecord(const BackupDirectory& directory, std::string_view name,
                      const std::string& path, std::string_view bytes, uint64_t nonce) {
-  FileSystem& file_system = directory.GetFileSystem();
   const std::string staged_path = directory.GetPath(
       kStagingName, BackupDirectory::MakeStagingPrefix(name, nonce).append(kStagedRecordName));
   RETURN_IF_ERROR(CheckBackupLock(directory, name));
-  Status status = WriteAndSyncFile(file_system, staged_path, bytes);
-  if (status.ok()) status = PublishStagedFile(directory, name, staged_path, path);
-  if (!status.ok()) file_system.RemoveFile(staged_path).IgnoreError();
-  return status;
+  ASSIGN_OR_RETURN(const auto file, directory.GetStorage().StageFile(staged_path, path));
+  RETURN_IF_ERROR(file->AppendBytes(bytes));
+  RETURN_IF_ERROR(file->FinishWriting());
+  return PublishStagedFile(directory, name, *file);
 }
 
 StatusOr<std::vector<std::string>> ListLocks(const BackupDirectory& directory) {
@@ -191,9 +184,9 @@ StatusOr<bool> HasBackupLock(const BackupDirectory& directory, std::string_view 
 }
 
 Status PublishStagedFile(const BackupDirectory& directory, std::string_view name,
-                         const std::string& staged_path, const std::string& path) {
+                         StagedFile& file) {
   RETURN_IF_ERROR(CheckBackupLock(directory, name));
-  return directory.GetFileSystem().RenameFile(staged_path, path);
+  return file.PublishFile();
 }
 
 StatusOr<uint64_t> PublishManifest(const BackupDirectory& directory, std::string_view name,
@@ -243,41 +236,28 @@ Status EndBackup(const BackupDirectory& directory, std::string_view name) {
 Status BeginDeletion(const BackupDirectory& directory, uint64_t nonce, bool should_break_locks) {
   const std::string lock_name = GetDeletionLockName(nonce);
   absl::Cleanup release_lock = [&] { EndDeletion(directory, nonce).IgnoreError(); };
-  FileSystem& file_system = directory.GetFileSystem();
-  const std::string lock_path = directory.GetPath(kLocksName, lock_name);
-  Status status = file_system.CreateDirectories(lock_path);
-  // A directory needs a free block, and an empty file does not.
-  if (absl::IsResourceExhausted(status)) {
-    status = file_system.OpenFile(lock_path, OpenMode::kWrite).status();
-  }
-  RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(
+      directory.GetStorage().CreateRemovalLock(directory.GetPath(kLocksName, lock_name)));
   if (should_break_locks) {
     RETURN_IF_ERROR(ReleaseLocks(directory, {}, [&](std::string_view file_name) {
       return file_name != lock_name && (IsLockName(file_name) || !GetOwnerName(file_name).empty());
     }));
   }
   RETURN_IF_ERROR(CheckHasNoOtherLock(directory, lock_name));
-  RETURN_IF_ERROR(RemoveFiles(directory, kStagingName, [](std::string_view file_name) {
-    return !GetOwnerName(file_name).empty();
-  }));
+  RETURN_IF_ERROR(directory.GetStorage().DiscardStagedFiles(
+      directory.GetPath(),
+      [](std::string_view file_name) { return !GetOwnerName(file_name).empty(); }));
   std::move(release_lock).Cancel();
   return OkStatus();
 }
 
-Status RemoveFileUnderLock(const BackupDirectory& directory, uint64_t nonce,
-                           const std::string& path) {
-  FileSystem& file_system = directory.GetFileSystem();
+Status RemoveFilesUnderLock(const BackupDirectory& directory, uint64_t nonce,
+                            std::span<const std::string> paths) {
   const std::string lock_path = directory.GetPath(kLocksName, GetDeletionLockName(nonce));
-  const std::string removed_path = JoinPath(lock_path, kRemovedFileName);
-  const Status status = file_system.RenameFile(path, removed_path);
-  if (status.ok()) return RemoveFileIfPresent(file_system, removed_path);
-  ASSIGN_OR_RETURN(const auto locks, directory.ListFiles(kLocksName));
-  const auto lock = std::ranges::find(locks, GetDeletionLockName(nonce), &DirectoryEntry::name);
-  if (lock == locks.end()) {
-    return MakeError(StatusCode::kNotFound, "the deletion has lost its lock, {}", lock_path);
-  }
-  if (!lock->is_directory) return RemoveFileIfPresent(file_system, path);
-  return absl::IsNotFound(status) ? OkStatus() : status;
+  ASSIGN_OR_RETURN(const bool has_lock,
+                   directory.GetStorage().RemoveFilesUnderLock(lock_path, paths));
+  if (has_lock) return OkStatus();
+  return MakeError(StatusCode::kNotFound, "the deletion has lost its lock, {}", lock_path);
 }
 
 Status EndDeletion(const BackupDirectory& directory, uint64_t nonce) {

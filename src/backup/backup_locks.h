@@ -13,10 +13,9 @@ Status BeginBackup(const BackupDirectory& directory, const std::string& name);
 Status CheckBackupLock(const BackupDirectory& directory, std::string_view name);
 // Also true while the release of the lock is unfinished.
 StatusOr<bool> HasBackupLock(const BackupDirectory& directory, std::string_view name);
-// Renames a file from staging/, unless the backup has lost its lock. Whoever removes the lock then
-// removes the staged files, so a caller that is paused at any point publishes nothing afterwards.
-Status PublishStagedFile(const BackupDirectory& directory, std::string_view name,
-                         const std::string& staged_path, const std::string& path);
+// Publishes a finished file, unless the backup has lost its lock. Whoever removes the lock then
+// discards the staged files, so a caller that is paused at any point publishes nothing afterwards.
+Status PublishStagedFile(const BackupDirectory& directory, std::string_view name, StagedFile& file);
 // Stages bytes, and publishes them as path. The caller syncs its directory.
 Status PublishRecord(const BackupDirectory& directory, std::string_view name,
                      const std::string& path, std::string_view bytes, uint64_t nonce);
@@ -33,11 +32,9 @@ Status EndBackup(const BackupDirectory& directory, std::string_view name);
 // Fails while another lock exists, unless should_break_locks. On success no backup that has not
 // been published yet can be published before EndDeletion.
 Status BeginDeletion(const BackupDirectory& directory, uint64_t nonce, bool should_break_locks);
-// Removes path if it exists, unless the deletion has lost its lock. That lock is a directory, into
-// which the file is renamed first, so no pause can separate the check from the removal. On a
-// full file system it is a file, which is only checked.
-Status RemoveFileUnderLock(const BackupDirectory& directory, uint64_t nonce,
-                           const std::string& path);
+// Removes those of paths that exist, unless the deletion has lost its lock.
+Status RemoveFilesUnderLock(const BackupDirectory& directory, uint64_t nonce,
+                            std::span<const std::string> paths);
 Status EndDeletion(const BackupDirectory& directory, uint64_t nonce);
 
 // The names of the lock files.

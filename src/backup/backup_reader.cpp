@@ -12,11 +12,12 @@ constexpr size_t kMaxAttachedEntryCount = 32;
 
 BackupReader::BackupReader(BackupDirectory directory, std::string name,
                            proto::BackupDescriptor descriptor, HashRange hash_range,
-                           proto::RestorePosition position)
+                           proto::RestorePosition position, RestoreSelection selection)
     : directory_(std::move(directory)),
       name_(std::move(name)),
       descriptor_(std::move(descriptor)),
-      hash_range_(hash_range),
+      hash_range_(hash_range.Intersect(selection.GetHashRange())),
+      selection_(std::move(selection)),
       position_(std::move(position)) {}
 
 StatusOr<RestoreBatch> BackupReader::ReadBatch(const RestoreBatchLimits& limits) {
@@ -31,7 +32,7 @@ StatusOr<RestoreBatch> BackupReader::ReadBatch(const RestoreBatchLimits& limits)
     ASSIGN_OR_RETURN(const auto rows, part_->ReadNextRows());
     for (const StampedRow& row : rows) {
       read_byte_count += row.GetBytes().size();
-      if (row.GetTime() < cutoff_us_ || IsErasureRow(row)) continue;
+      if (row.GetTime() < cutoff_us_ || IsErasureRow(row) || !selection_.SelectsRow(row)) continue;
       batch.rows.AddRow(row, row.stamp.order_version);
     }
     if (!rows.empty()) continue;
@@ -60,7 +61,8 @@ Status BackupReader::OpenNextPart(const RestoreBatchLimits& limits, RestoreBatch
     ASSIGN_OR_RETURN(const std::optional<BackupEntry> next, FindNextEntry(batch.file_errors));
     batch.is_last = !next;
     if (!next) break;
-    if (limits.should_attach && limits.should_attach(next->entry)) {
+    if (limits.should_attach && selection_.SelectsAllRows(next->entry) &&
+        limits.should_attach(next->entry)) {
       batch.entries.push_back(*next);
     } else if (batch.entries.empty()) {
       open_part(*next);
@@ -87,7 +89,9 @@ StatusOr<std::optional<BackupEntry>> BackupReader::FindNextEntry(std::vector<Sta
     while (manifest_ && position_.entry_index() < uint32_t(manifest_->entries_size())) {
       ManifestEntry entry = FromProto(manifest_->entries(int(position_.entry_index())));
       entry.visible_range = entry.visible_range.Intersect(hash_range_);
-      if (!entry.visible_range.IsEmpty()) return BackupEntry{entry, manifest_->cutoff_us()};
+      if (!entry.visible_range.IsEmpty() && selection_.OverlapsTimes(entry)) {
+        return BackupEntry{entry, manifest_->cutoff_us()};
+      }
       position_.set_entry_index(position_.entry_index() + 1);
     }
     manifest_.reset();

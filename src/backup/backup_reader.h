@@ -6,6 +6,7 @@
 
 #include "backup/backup_directory.h"
 #include "backup/backup_part_reader.h"
+#include "backup/restore_selection.h"
 #include "repair/reinserted_rows.h"
 
 namespace waybill {
@@ -35,12 +36,13 @@ struct RestoreBatchLimits {
   EntryPredicate should_attach;  // May be null.
 };
 
-// Reads the rows that a backup has within a hash range, past the page cache, and verifies each
-// block. Blocking; one thread at a time may use it.
+// Reads the selected rows that a backup has within a hash range, past the page cache, and verifies
+// each block. Blocking; one thread at a time may use it.
 class BackupReader {
  public:
   BackupReader(BackupDirectory directory, std::string name, proto::BackupDescriptor descriptor,
-               HashRange hash_range, proto::RestorePosition position);
+               HashRange hash_range, proto::RestorePosition position,
+               RestoreSelection selection = {});
 
   StatusOr<RestoreBatch> ReadBatch(const RestoreBatchLimits& limits);
   // The next batches have the rows of entries, and no position before their end.
@@ -49,7 +51,7 @@ class BackupReader {
   }
 
  private:
-  // Returns the entry at position_, after skipping those outside hash_range_, or nothing at the
+  // Returns the entry at position_, after skipping those without a selected row, or nothing at the
   // end.
   StatusOr<std::optional<BackupEntry>> FindNextEntry(std::vector<Status>& file_errors);
   // Leaves part_ empty if the batch should end.
@@ -59,6 +61,7 @@ class BackupReader {
   const std::string name_;
   const proto::BackupDescriptor descriptor_;
   const HashRange hash_range_;
+  const RestoreSelection selection_;
   proto::RestorePosition position_;  // Of the next part to open.
   std::optional<proto::BackupManifest> manifest_;
   std::deque<BackupEntry> returned_entries_;

@@ -3,11 +3,14 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "manifest/backup_features.h"
 
 namespace waybill {
 namespace {
 
 constexpr Duration kReplyDelay = 500ms;
+// Each request has its own timeout, and a job may make thousands, as to read the erasures.
+constexpr Duration kBucketJobTimeout = 1h;
 constexpr size_t kMaxJobCount = 16;
 
 void MarkStopped(proto::BackupTaskResponse& response) {
@@ -97,7 +100,10 @@ Task<> BackupService::RunJob(Job& job) {
   *response.mutable_counts() = job.request.range().counts();
   response.set_has_complete_counts(job.request.is_first_attempt());
   RemoveIdleWorkers();
-  DirectoryWorker& worker = workers_.try_emplace(job.request.directory(), runtime_).first->second;
+  const std::string& location = job.request.directory();
+  const Duration timeout =
+      IsBucketLocation(location) ? kBucketJobTimeout : DirectoryWorker::kJobTimeout;
+  DirectoryWorker& worker = workers_.try_emplace(location, runtime_, timeout).first->second;
   const BackupTaskRunner runner(*node_, replicas_, topology_, worker, options_);
   const Status status = co_await runner.RunTask(job.request, response);
   if (status.ok()) {

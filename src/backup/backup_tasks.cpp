@@ -15,14 +15,11 @@
 namespace waybill {
 namespace {
 
-// Keeps a job far below its timeout on a slow file system, whatever the size of the backup.
-constexpr size_t kCheckedPartsPerJob = 256;
-
 // For a file that another node has written or read.
 Status AddMountHint(const Status& status) {
   if (!absl::IsNotFound(status)) return status;
   return MakeError(StatusCode::kNotFound,
-                   "{}; every node must see the same file system at this path", status);
+                   "{}; every node must see the same file system or bucket at this path", status);
 }
 
 // Runs function(directory, name) as a job.
@@ -51,14 +48,9 @@ Task<StatusOr<proto::BackupTotals>> CheckFiles(const BackupTaskContext& context,
   for (const proto::BackupManifestReference& reference : request.manifests()) {
     CO_ASSIGN_OR_RETURN(const auto manifest, co_await ReadManifest(context, reference));
     AddToTotals(manifest, totals);
-    for (int index = 0; index < manifest.entries_size();) {
-      std::vector<PartInfo> parts;
-      for (; index < manifest.entries_size() && parts.size() < kCheckedPartsPerJob; ++index) {
-        parts.push_back(FromProto(manifest.entries(index)).part);
-      }
+    for (const auto& parts : BackupDirectory::GroupPartsForChecks(ListParts(manifest))) {
       const auto check_parts = [parts](const BackupDirectory& directory, const std::string&) {
-        for (const PartInfo& part : parts) RETURN_IF_ERROR(directory.CheckPartIsPresent(part));
-        return OkStatus();
+        return directory.CheckPartsArePresent(parts);
       };
       CO_RETURN_IF_ERROR(co_await RunOnDirectory(context, check_parts));
     }
@@ -153,23 +145,24 @@ Task<Status> RunRestoreTask(const BackupTaskContext& context,
 
 Task<StatusOr<BackupDirectory>> BackupTaskRunner::OpenDirectory(
     const proto::BackupTaskRequest& request) const {
-  return worker_.RunJob([&file_system = node_.runtime.file_system,
+  return worker_.RunJob([&file_system = node_.runtime.file_system, buckets = options_.buckets,
                          policy = DirectoryPolicy{options_.root, node_.data_directory},
                          requested_path = request.directory(), kind = request.kind(),
                          topology = node_.topology,
                          nonce = node_.runtime.random()]() -> StatusOr<BackupDirectory> {
     ASSIGN_OR_RETURN(const std::string path,
                      ResolveBackupDirectory(file_system, policy, requested_path));
+    const StorageSelector storages(file_system, buckets);
     if (kind == proto::BACKUP_TASK_KIND_BEGIN_BACKUP) {
-      return BackupDirectory::OpenOrCreate(file_system, path, topology->GetClusterId(),
+      return BackupDirectory::OpenOrCreate(storages, path, topology->GetClusterId(),
                                            topology->GetFormats().metadata, nonce);
     }
     const bool is_restore = kind == proto::BACKUP_TASK_KIND_BEGIN_RESTORE ||
                             kind == proto::BACKUP_TASK_KIND_CHECK_DESCRIPTOR ||
                             kind == proto::BACKUP_TASK_KIND_RESTORE_RANGE;
     StatusOr<BackupDirectory> directory = is_restore
-                                              ? BackupDirectory::OpenForReading(file_system, path)
-                                              : BackupDirectory::Open(file_system, path);
+                                              ? BackupDirectory::OpenForReading(storages, path)
+                                              : BackupDirectory::Open(storages, path);
     if (!directory.ok()) return AddMountHint(directory.status());
     if (!is_restore) RETURN_IF_ERROR(directory->CheckOwner(topology->GetClusterId()));
     return directory;

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "backup/backup_directory.h"
+#include "manifest/backup_features.h"
 #include "storage/layout.h"
 
 namespace waybill {
@@ -36,6 +37,7 @@ Status MakeNestingError(const std::string& directory, std::string_view descripti
 
 StatusOr<std::string> ResolveBackupDirectory(FileSystem& file_system, const DirectoryPolicy& policy,
                                              const std::string& directory) {
+  if (IsBucketLocation(directory)) return NormalizeBucketLocation(directory);
   if (policy.root.empty()) {
     return absl::FailedPreconditionError(
         "no backup root is configured; start every node with --backup-root");

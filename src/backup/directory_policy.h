@@ -14,7 +14,7 @@ struct DirectoryPolicy {
 
 // Returns directory, an absolute path, without symbolic links. Fails unless the result is within
 // policy.root, which must exist, and outside every data directory and other backup directory.
-// Blocks, and changes nothing.
+// A location in a bucket is limited only by the node's credentials. Blocks, and changes nothing.
 StatusOr<std::string> ResolveBackupDirectory(FileSystem& file_system, const DirectoryPolicy& policy,
                                              const std::string& directory);
 

@@ -17,7 +17,8 @@ class DirectoryWorker {
   static constexpr int64_t kMaxJobCount = 64;
   static constexpr size_t kMaxThreadCount = 8;
 
-  explicit DirectoryWorker(Runtime& runtime) : runtime_(runtime) {}
+  explicit DirectoryWorker(Runtime& runtime, Duration job_timeout = kJobTimeout)
+      : runtime_(runtime), job_timeout_(job_timeout) {}
 
   // work returns a Status or a StatusOr, and follows the rules of RunOnWorker. It must not hold a
   // part of the node's store, which it could pin forever. A timeout is kUnavailable. A full file
@@ -32,7 +33,7 @@ class DirectoryWorker {
                                                 [work = std::move(work), token = token_]() mutable {
                                                   return work();
                                                 })));
-    if (!co_await future.WaitUntil(runtime_.clock, runtime_.clock.GetTime() + kJobTimeout)) {
+    if (!co_await future.WaitUntil(runtime_.clock, runtime_.clock.GetTime() + job_timeout_)) {
       co_return MakeTimeoutError();
     }
     Result result = co_await future.TakeValue();
@@ -68,12 +69,13 @@ class DirectoryWorker {
     future.SetValue(co_await job);
   }
 
-  static Status MakeTimeoutError() {
+  Status MakeTimeoutError() const {
     return MakeError(StatusCode::kUnavailable, "the backup file system did not answer within {} s",
-                     kJobTimeout / 1s);
+                     job_timeout_ / 1s);
   }
 
   Runtime& runtime_;
+  const Duration job_timeout_;
   const std::shared_ptr<WorkerPool> workers_ =
       std::make_shared<LimitedWorkerPool>(runtime_.workers, kMaxThreadCount);
   const std::shared_ptr<char> token_ = std::make_shared<char>();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "backup/encoded_part_reader.h"
 #include "manifest/quorum.h"
 #include "part/erased_rows.h"
 #include "part/row_order.h"
@@ -114,11 +115,10 @@ Task<StatusOr<std::shared_ptr<DownloadedParts>>> DownloadEntry(const BackupTaskC
   const uint64_t byte_count = entry.entry.part.byte_count;
   CO_ASSIGN_OR_RETURN(const auto reservation,
                       node.store.GetDiskSpace().ReserveBytes(2 * byte_count));
-  const auto source = context.worker.MakeShared<std::shared_ptr<const Part>>(
-      context.directory.OpenPart(entry.entry.part));
-  CO_ASSIGN_OR_RETURN(std::string index, co_await context.worker.RunJob([source] {
-    return (*source)->ReadEncodedIndex(OpenMode::kReadDirect);
-  }));
+  const auto source =
+      context.worker.MakeShared<EncodedPartReader>(context.directory, entry.entry.part);
+  CO_ASSIGN_OR_RETURN(std::string index,
+                      co_await context.worker.RunJob([source] { return source->ReadIndex(); }));
   // Its destructor removes files, which must not block the event loop.
   const std::shared_ptr<DownloadedParts> parts(
       new DownloadedParts(node.store.GetStagingArea()), [&workers](DownloadedParts* pointer) {
@@ -137,8 +137,8 @@ Task<StatusOr<std::shared_ptr<DownloadedParts>>> DownloadEntry(const BackupTaskC
     const uint64_t size = std::min(kChunkBytes, parts->GetFooterOffset() - offset);
     // As for any recipient. The node is charged in full for each peer that fetches the part.
     co_await context.AcquireBytes(size / kReplicasPerShard);
-    CO_ASSIGN_OR_RETURN(std::string chunk, co_await context.worker.RunJob([source, offset, size] {
-      return (*source)->ReadEncodedBytes(offset, size, OpenMode::kReadDirect);
+    CO_ASSIGN_OR_RETURN(std::string chunk, co_await context.worker.RunJob([source, size] {
+      return source->ReadNextChunk(size);
     }));
     auto append_chunk = [parts, chunk = std::move(chunk)] { return parts->AppendChunk(chunk); };
     CO_RETURN_IF_ERROR(co_await RunOnWorker(workers, Lane::kBackground, std::move(append_chunk)));

@@ -4,13 +4,41 @@
 #include <optional>
 
 #include "backup/backup_locks.h"
+#include "backup/encoded_part_reader.h"
 #include "common/log.h"
-#include "storage/staged_download.h"
+#include "part/part_stream.h"
+#include "storage/layout.h"
 
 namespace waybill {
 namespace {
 
 constexpr uint64_t kChunkBytes = 512 * kKiB;
+
+// Verifies the consecutive chunks of a part.
+class ChunkVerifier {
+ public:
+  Status LoadIndex(std::string_view index, const PartDescription& expected) {
+    ASSIGN_OR_RETURN(verifier_, PartStreamVerifier::Create(index, expected));
+    return OkStatus();
+  }
+
+  // Returns the bytes that have become verified, which are valid until the next call.
+  StatusOr<std::string_view> VerifyChunk(std::string_view chunk) {
+    const uint64_t offset = verifier_->GetVerifiedSize();
+    buffer_.erase(0, returned_size_);
+    buffer_ += chunk;
+    RETURN_IF_ERROR(verifier_->VerifyBytes(buffer_));
+    returned_size_ = verifier_->GetVerifiedSize() - offset;
+    return std::string_view(buffer_).substr(0, returned_size_);
+  }
+
+  uint64_t GetVerifiedSize() const { return verifier_->GetVerifiedSize(); }
+
+ private:
+  std::optional<PartStreamVerifier> verifier_;
+  std::string buffer_;
+  size_t returned_size_ = 0;  // At the front of buffer_.
+};
 
 // Blocking. Its staged file has a name of its own, because several nodes may copy one part at once.
 class StagedPart {
@@ -20,67 +48,60 @@ class StagedPart {
       : directory_(std::move(directory)),
         backup_name_(std::move(backup_name)),
         info_(info),
-        staging_(directory_.GetFileSystem(), nullptr,
-                 directory_.GetPath(BackupDirectory::kStagingName), directory_.GetClusterId(),
-                 BackupDirectory::MakeStagingPrefix(backup_name_, nonce)),
-        download_(staging_, {directory_.GetClusterId(), info}, /*is_resumable=*/true) {}
-  ~StagedPart() {
-    if (download_.IsOpen()) download_.DiscardFile();
-    staging_.DiscardFile(info_.id);
-  }
+        staged_name_(fmt::format("{}{}{}", BackupDirectory::MakeStagingPrefix(backup_name_, nonce),
+                                 FormatPartFileName(info.id), kPartialSuffix)) {}
 
   Status OpenFile(std::string_view index) {
     RETURN_IF_ERROR(CheckBackupLock(directory_, backup_name_));
-    return download_.Open(index);
+    RETURN_IF_ERROR(verifier_.LoadIndex(index, {directory_.GetClusterId(), info_}));
+    ASSIGN_OR_RETURN(file_, directory_.GetStorage().StageFile(
+                                directory_.GetPath(BackupDirectory::kStagingName, staged_name_),
+                                directory_.GetPartPath(info_)));
+    return OkStatus();
   }
 
-  Status AppendChunk(std::string_view chunk) { return download_.AppendChunk(chunk); }
+  Status AppendChunk(std::string_view chunk) {
+    ASSIGN_OR_RETURN(const std::string_view bytes, verifier_.VerifyChunk(chunk));
+    return file_->AppendBytes(bytes);
+  }
 
   Status PublishFile() {
-    RETURN_IF_ERROR(download_.Finish());
-    FileSystem& file_system = directory_.GetFileSystem();
-    RETURN_IF_ERROR(file_system.CreateDirectories(
+    WAYBILL_CHECK(verifier_.GetVerifiedSize() == info_.byte_count);
+    RETURN_IF_ERROR(file_->FinishWriting());
+    RETURN_IF_ERROR(directory_.GetFileSystem().CreateDirectories(
         directory_.GetPath(BackupDirectory::GetPartSubdirectory(info_))));
-    return PublishStagedFile(directory_, backup_name_, staging_.GetPath(info_.id),
-                             directory_.GetPartPath(info_));
+    return PublishStagedFile(directory_, backup_name_, *file_);
   }
 
  private:
   const BackupDirectory directory_;
   const std::string backup_name_;
   const PartInfo info_;
-  const StagingArea staging_;
-  StagedDownload download_;
+  const std::string staged_name_;
+  ChunkVerifier verifier_;
+  std::unique_ptr<StagedFile> file_;
 };
 
 // Verifies a part's file in the backup directory, a chunk at a time. Blocking.
 class PartFileVerifier {
  public:
   PartFileVerifier(const BackupDirectory& directory, const PartInfo& info)
-      : part_(directory.OpenPart(info)) {}
+      : reader_(directory, info), description_{directory.GetClusterId(), info} {}
 
   Status VerifyIndex() {
-    ASSIGN_OR_RETURN(const std::string index, part_->ReadEncodedIndex(OpenMode::kReadDirect));
-    ASSIGN_OR_RETURN(verifier_,
-                     PartStreamVerifier::Create(index, {part_->GetClusterId(), part_->GetInfo()}));
-    return OkStatus();
+    ASSIGN_OR_RETURN(const std::string index, reader_.ReadIndex());
+    return verifier_.LoadIndex(index, description_);
   }
 
   Status VerifyNextChunk(uint64_t size) {
-    const uint64_t offset = verifier_->GetVerifiedSize();
-    ASSIGN_OR_RETURN(
-        const std::string chunk,
-        part_->ReadEncodedBytes(offset + unverified_bytes_.size(), size, OpenMode::kReadDirect));
-    unverified_bytes_ += chunk;
-    RETURN_IF_ERROR(verifier_->VerifyBytes(unverified_bytes_));
-    unverified_bytes_.erase(0, verifier_->GetVerifiedSize() - offset);
-    return OkStatus();
+    ASSIGN_OR_RETURN(const std::string chunk, reader_.ReadNextChunk(size));
+    return verifier_.VerifyChunk(chunk).status();
   }
 
  private:
-  const std::shared_ptr<const Part> part_;
-  std::optional<PartStreamVerifier> verifier_;
-  std::string unverified_bytes_;
+  EncodedPartReader reader_;
+  const PartDescription description_;
+  ChunkVerifier verifier_;
 };
 
 Status ReportSourceError(const BackupTaskContext& context, PartId id, const Status& error) {

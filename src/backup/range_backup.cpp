@@ -170,9 +170,30 @@ class RangeBackup {
     uint64_t byte_count = 0;
     for (const QueuedPart& part : queue_) byte_count += part.info.byte_count;
     response_.set_remaining_byte_count(byte_count);
-    CO_RETURN_IF_ERROR(co_await ProcessParts(queue_, &RangeBackup::ReusePartIfIntact));
+    CO_ASSIGN_OR_RETURN(auto present_parts, co_await ListPresentParts());
+    CO_RETURN_IF_ERROR(
+        co_await ProcessParts(std::move(present_parts), &RangeBackup::ReusePartIfIntact));
     std::erase_if(queue_, [this](const auto& part) { return origins_.contains(part.info.id); });
     co_return OkStatus();
+  }
+
+  // Those of queue_ that have a file of the right size, and no known damage.
+  Task<StatusOr<std::deque<QueuedPart>>> ListPresentParts() {
+    std::vector<PartInfo> candidates;
+    for (const QueuedPart& part : queue_) {
+      if (!damaged_parts_.contains(part.info.id)) candidates.push_back(part.info);
+    }
+    std::deque<QueuedPart> present_parts;
+    for (const auto& parts : BackupDirectory::GroupPartsForChecks(std::move(candidates))) {
+      CO_ASSIGN_OR_RETURN(const std::vector<Status> statuses,
+                          co_await context_.worker.RunJob([directory = context_.directory, parts] {
+                            return directory.CheckEachPartIsPresent(parts);
+                          }));
+      for (size_t index = 0; index < parts.size(); ++index) {
+        if (statuses[index].ok()) present_parts.push_back({parts[index]});
+      }
+    }
+    co_return present_parts;
   }
 
   Task<Status> CopyQueuedParts() {
@@ -202,12 +223,6 @@ class RangeBackup {
   }
 
   Task<Status> ReusePartIfIntact(QueuedPart part) {
-    if (damaged_parts_.contains(part.info.id)) co_return OkStatus();
-    const Status presence =
-        co_await context_.worker.RunJob([directory = context_.directory, info = part.info] {
-          return directory.CheckPartIsPresent(info);
-        });
-    if (!presence.ok()) co_return IsRetryable(presence) ? presence : OkStatus();
     if (schedule_.SelectPart(part.info)) {
       CO_ASSIGN_OR_RETURN(const bool is_intact, co_await HasIntactPart(context_, part.info));
       if (!is_intact) {

@@ -50,6 +50,9 @@ class RangeRestore {
 
   Task<Status> Run(LoadedBackup backup) {
     ReportFileErrors(backup.file_errors);
+    const RestoreSelection selection(request_.filter());
+    const HashRange selected_hashes = hash_range_.Intersect(selection.GetHashRange());
+    if (selected_hashes.IsEmpty()) co_return OkStatus();
     CO_RETURN_IF_ERROR(co_await ListEarlierEntries());
     if (backup.descriptor.cluster_id() != context_.node.topology->GetClusterId()) {
       origin_ = RowOrigin::kOtherCluster;
@@ -61,10 +64,12 @@ class RangeRestore {
     if (checkpoint.position().ByteSizeLong() == 0) {
       write_erasures = std::bind_front(&RangeRestore::WriteErasures, this);
     }
-    CO_ASSIGN_OR_RETURN(const auto erasures, co_await RestoreErasures(context_, backup.descriptor,
-                                                                      hash_range_, write_erasures));
-    const auto reader = context_.worker.MakeShared<BackupReader>(
-        context_.directory, context_.name, backup.descriptor, hash_range_, checkpoint.position());
+    CO_ASSIGN_OR_RETURN(
+        const auto erasures,
+        co_await RestoreErasures(context_, backup.descriptor, selected_hashes, write_erasures));
+    const auto reader = context_.worker.MakeShared<BackupReader>(context_.directory, context_.name,
+                                                                 backup.descriptor, hash_range_,
+                                                                 checkpoint.position(), selection);
     tie_reader_ = context_.worker.MakeShared<BackupTieReader>(context_.directory, context_.name,
                                                               backup.descriptor);
     attacher_.emplace(context_, request_, RestoreRules{origin_, erasures});
@@ -113,6 +118,9 @@ class RangeRestore {
   WriteLimits GetLimits() const { return should_yield_ ? kSharedShardLimits : kIdleShardLimits; }
 
   void ReportFileErrors(const std::vector<Status>& errors) {
+    if (request_.has_filter()) {
+      counts_.set_file_error_count(counts_.file_error_count() + errors.size());
+    }
     for (const Status& error : errors) {
       LogWarning("a restore cannot read a file", {{"backup", context_.name}, {"error", error}});
       if (context_.response.file_errors_size() >= kMaxFileErrorCount) continue;

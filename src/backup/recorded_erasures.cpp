@@ -10,7 +10,7 @@
 namespace waybill {
 namespace {
 
-constexpr std::string_view kSubdirectory = "erasures";
+constexpr std::string_view kSubdirectory = BackupDirectory::kErasuresName;
 // The first hash, the last hash and the checksum.
 constexpr std::string_view kNamePattern =
     "################-################-################.erasures";

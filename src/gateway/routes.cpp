@@ -39,10 +39,22 @@ constexpr std::string_view kInspectParameters[] = {"node", "id", "job"};
 constexpr std::string_view kRestoreParameters[] = {"node", "id", "job", "allow_foreign",
                                                    "tie_order"};
 constexpr std::string_view kPurgeParameters[] = {"node", "id", "all", "allow_data_loss"};
-constexpr std::string_view kOperationParameters[] = {
-    "kind",       "shards",   "node",       "target_node",     "directory",
-    "backup",     "dry_run",  "request_id", "allow_data_loss", "allow_other_tzdata",
-    "verify_all", "tie_order"};
+constexpr std::string_view kOperationParameters[] = {"kind",
+                                                     "shards",
+                                                     "node",
+                                                     "target_node",
+                                                     "directory",
+                                                     "backup",
+                                                     "dry_run",
+                                                     "request_id",
+                                                     "allow_data_loss",
+                                                     "allow_other_tzdata",
+                                                     "verify_all",
+                                                     "tie_order",
+                                                     "from",
+                                                     "to",
+                                                     "timezone",
+                                                     "shipment_id"};
 constexpr std::string_view kCreateKeyParameters[] = {"role", "name", "sha256"};
 constexpr std::string_view kReadSettingsParameters[] = {"with_revision"};
 constexpr auto kSettingsParameters = [] {

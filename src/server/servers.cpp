@@ -11,6 +11,7 @@
 #include <stop_token>
 #include <thread>
 
+#include "backup/s3/bucket_storage.h"
 #include "common/log.h"
 #include "common/url.h"
 #include "common/version.h"
@@ -231,6 +232,7 @@ Status RunNode(NodeConfig config) {
                    ResolveAdvertisedAddress("--http-listen", options.http_listen_address,
                                             "--http-advertise", config.http_advertised_address));
   RETURN_IF_ERROR(CheckNodeSecurity(config));
+  ASSIGN_OR_RETURN(options.backup.buckets, ConfigureBucketStorage(config.s3));
   options.http_url = MakeUrl(http_address, config.security.UsesTls());
   options.should_preconnect = config.security.UsesTls();
   options.access.has_tls = config.security.UsesTls();

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "backup/s3/s3_options.h"
 #include "coordinator/coordinator.h"
 #include "node/node.h"
 #include "process/server_tls.h"
@@ -21,6 +22,7 @@ struct NodeConfig {
   std::string http_certificate_path;
   std::string http_key_path;  // Empty: the key is in http_certificate_path.
   LogOptions log;
+  S3Options s3;
 };
 
 struct CoordinatorConfig {

@@ -68,7 +68,7 @@ def test_restore_names_a_node_that_sees_an_outdated_copy(cluster, tmp_path):
 
 def test_location_with_a_scheme_is_refused(shared_cluster, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    location = "s3://backups/waybill"
+    location = "gs://backups/waybill"
     for command in ("backup", "restore"):
         result = shared_cluster.run_command(command, location, "--wait", expected_exit_code=2)
         assert "has a URL scheme" in result.stderr

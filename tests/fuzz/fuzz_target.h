@@ -27,6 +27,7 @@ std::vector<FuzzTarget> ListInputTargets();
 std::vector<FuzzTarget> ListMappingTargets();
 std::vector<FuzzTarget> ListPartTargets();
 std::vector<FuzzTarget> ListStorageTargets();
+std::vector<FuzzTarget> ListS3Targets();
 std::vector<FuzzTarget> ListIndexTargets();
 std::vector<FuzzTarget> ListLogTargets();
 std::vector<FuzzTarget> ListNetworkTargets();

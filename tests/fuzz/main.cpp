@@ -21,7 +21,7 @@ FuzzTarget FindTarget(std::span<char*> arguments) {
   std::vector<std::string_view> names;
   for (const auto list_targets :
        {ListEventTargets, ListInputTargets, ListMappingTargets, ListPartTargets, ListStorageTargets,
-        ListIndexTargets, ListLogTargets, ListNetworkTargets, ListChangeTargets}) {
+        ListIndexTargets, ListLogTargets, ListNetworkTargets, ListChangeTargets, ListS3Targets}) {
     for (const FuzzTarget& target : list_targets()) {
       const std::string flag = fmt::format("{}{}", kTargetFlag, target.name);
       if (std::ranges::count(arguments, flag) > 0) return target;

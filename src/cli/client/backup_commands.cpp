@@ -10,9 +10,11 @@
 #include "backup/backup_deletion.h"
 #include "backup/backup_locks.h"
 #include "backup/backup_verification.h"
+#include "backup/s3/bucket_storage.h"
 #include "cli/client/confirmation.h"
 #include "cli/client/json_members.h"
 #include "event/timestamp.h"
+#include "manifest/backup_features.h"
 #include "process/run_task.h"
 #include "runtime/posix_file_system.h"
 
@@ -20,6 +22,22 @@ namespace waybill {
 namespace {
 
 constexpr Duration kProgressInterval = 200ms;
+
+using DirectoryOpener = StatusOr<BackupDirectory> (*)(const StorageSelector&, const std::string&);
+
+StatusOr<BackupDirectory> OpenDirectory(const BackupDirectoryOptions& options,
+                                        DirectoryOpener open) {
+  static PosixFileSystem file_system;
+  if (!IsBucketLocation(options.directory)) return open(file_system, options.directory);
+  ASSIGN_OR_RETURN(auto buckets, ConfigureBucketStorage(options.s3));
+  return open({file_system, std::move(buckets)}, NormalizeBucketLocation(options.directory));
+}
+
+Status CheckBucketAccess(const std::string& location, const S3Options& options) {
+  ASSIGN_OR_RETURN(const auto buckets, ConfigureBucketStorage(options));
+  if (buckets == nullptr) return OkStatus();
+  return buckets->GetFileSystem().ListDirectory(NormalizeBucketLocation(location)).status();
+}
 
 Json DescribeBackup(const BackupDirectory& directory, const std::string& name) {
   const StatusOr<proto::BackupDescriptor> descriptor = directory.ReadDescriptor(name);
@@ -111,8 +129,12 @@ StatusOr<std::vector<std::string>> ConfirmDeletedNames(const BackupDirectory& di
 }  // namespace
 
 // The nodes resolve symbolic links, because this machine need not see the directory.
-Status RunBackupOrRestore(const SubmitOptions& options, OutputFormat format) {
+Status RunBackupOrRestore(const BackupOrRestoreOptions& options, OutputFormat format) {
   if (options.directory.empty()) return absl::InvalidArgumentError("the directory is empty");
+  if (IsBucketLocation(options.directory)) {
+    RETURN_IF_ERROR(CheckBucketAccess(options.directory, options.s3));
+    return RunSubmitOperation(options, format);
+  }
   SubmitOptions absolute_options = options;
   std::error_code error;
   absolute_options.directory = std::filesystem::absolute(options.directory, error);
@@ -130,9 +152,7 @@ Status RunBackupOrRestore(const SubmitOptions& options, OutputFormat format) {
 }
 
 Status RunListBackups(const BackupDirectoryOptions& options, OutputFormat format) {
-  PosixFileSystem file_system;
-  ASSIGN_OR_RETURN(const auto directory,
-                   BackupDirectory::OpenForReading(file_system, options.directory));
+  ASSIGN_OR_RETURN(const auto directory, OpenDirectory(options, BackupDirectory::OpenForReading));
   ASSIGN_OR_RETURN(const std::vector<std::string> names, ListRestorableBackups(directory));
   ASSIGN_OR_RETURN(const std::vector<std::string> lock_names, ListLocks(directory));
   Json list = {{"cluster_id", fmt::format("{:016x}", directory.GetClusterId())},
@@ -149,9 +169,7 @@ Status RunListBackups(const BackupDirectoryOptions& options, OutputFormat format
 }
 
 Status RunVerifyBackups(const BackupDirectoryOptions& options, OutputFormat format) {
-  PosixFileSystem file_system;
-  ASSIGN_OR_RETURN(const auto directory,
-                   BackupDirectory::OpenForReading(file_system, options.directory));
+  ASSIGN_OR_RETURN(const auto directory, OpenDirectory(options, BackupDirectory::OpenForReading));
   std::vector<std::string> names = options.names;
   if (names.empty()) names.emplace_back();
   for (std::string& name : names) {
@@ -172,8 +190,7 @@ Status RunVerifyBackups(const BackupDirectoryOptions& options, OutputFormat form
 }
 
 Status RunDeleteBackups(const BackupDirectoryOptions& options, OutputFormat format) {
-  PosixFileSystem file_system;
-  ASSIGN_OR_RETURN(const auto directory, BackupDirectory::Open(file_system, options.directory));
+  ASSIGN_OR_RETURN(const auto directory, OpenDirectory(options, BackupDirectory::Open));
   ASSIGN_OR_RETURN(const auto names, ConfirmDeletedNames(directory, options));
   std::random_device device;
   ASSIGN_OR_RETURN(const DeletionResult result,

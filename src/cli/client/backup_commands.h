@@ -4,20 +4,28 @@
 
 #include <optional>
 
+#include "backup/s3/s3_options.h"
 #include "cli/client/operation_commands.h"
 
 namespace waybill {
 
 struct BackupDirectoryOptions {
   std::string directory;
+  S3Options s3;
   std::vector<std::string> names;
   std::optional<size_t> kept_count;
   bool should_force = false;
   bool is_confirmed = false;
 };
 
+struct BackupOrRestoreOptions : SubmitOptions {
+  // If it has an endpoint, the command first checks that it can list the location. The nodes use
+  // their own settings, so that no request can direct their credentials to another host.
+  S3Options s3;
+};
+
 // As RunSubmitOperation, after it has made options.directory absolute.
-Status RunBackupOrRestore(const SubmitOptions& options, OutputFormat format);
+Status RunBackupOrRestore(const BackupOrRestoreOptions& options, OutputFormat format);
 
 Status RunListBackups(const BackupDirectoryOptions& options, OutputFormat format);
 // Verifies the named backups, or else the latest. Fails unless every file is intact.

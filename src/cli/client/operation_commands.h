@@ -1,6 +1,7 @@
 // The commands that start, follow and cancel operations.
 #pragma once
 
+#include <map>
 #include <vector>
 #include "cli/client/connection.h"
 #include "common/ids.h"
@@ -21,6 +22,8 @@ struct SubmitOptions {
   bool allows_other_tzdata = false;
   std::string tie_order;
   bool should_verify_all = false;
+  // The parameters that select the events of a partial restore, by their names in the HTTP API.
+  std::map<std::string, std::string> restore_filter;
   bool should_wait = false;
 };
 

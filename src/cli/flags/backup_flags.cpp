@@ -2,6 +2,7 @@
 #include "cli/client/accept_loss.h"
 #include "cli/client/backup_commands.h"
 #include "cli/flags/client_command.h"
+#include "cli/flags/s3_flags.h"
 #include "coordinator/backup/backup_status.h"
 
 namespace waybill {
@@ -16,12 +17,15 @@ CLI::Option* AddLocationArgument(CLI::App& command, std::string& location,
   });
 }
 
-CLI::App& AddOperationCommand(CommandSet& commands, SubmitOptions& options, const std::string& kind,
-                              const std::string& description) {
+CLI::App& AddOperationCommand(CommandSet& commands, BackupOrRestoreOptions& options,
+                              const std::string& kind, const std::string& description) {
   options.kind = kind;
   CLI::App& command = AddClientCommand(commands, kind, description, options, RunBackupOrRestore);
-  AddLocationArgument(command, options.directory,
-                      "Backup directory, which every node sees at this path");
+  AddLocationArgument(
+      command, options.directory,
+      "Backup directory, which every node sees at this path, or s3://BUCKET/PREFIX");
+  AddS3Flags(command, options.s3,
+             "First check the location at this S3 server; the nodes use their own settings");
   AddSubmitFlags(command, options);
   return command;
 }
@@ -32,7 +36,9 @@ void AddDirectoryCommands(CommandSet& commands, CLI::App& parent) {
     CLI::App& command =
         commands.AddCommand(parent, name, description,
                             [&options, run](OutputFormat format) { return run(options, format); });
-    AddLocationArgument(command, options.directory, "Backup directory")->required();
+    AddLocationArgument(command, options.directory, "Backup directory, or s3://BUCKET/PREFIX")
+        ->required();
+    AddS3Flags(command, options.s3);
     return &command;
   };
   add_command("list", "List the backups in a directory", RunListBackups);
@@ -55,6 +61,20 @@ void AddDirectoryCommands(CommandSet& commands, CLI::App& parent) {
   }
 }
 
+void AddFilterFlags(CLI::App& command, SubmitOptions& options) {
+  const auto add_flag = [&](const char* flag, const char* parameter_name, const char* description) {
+    const auto set_parameter = [&options, parameter_name](const std::string& value) {
+      options.restore_filter[parameter_name] = value;
+    };
+    command.add_option_function<std::string>(flag, set_parameter, description)
+        ->check(CheckNotEmpty);
+  };
+  add_flag("--from", "from", "Restore only the events from this event_time on");
+  add_flag("--to", "to", "Restore only the events before this event_time");
+  add_flag("--timezone", "timezone", "IANA zone for times without an offset");
+  add_flag("--shipment", "shipment_id", "Restore only the events of this shipment");
+}
+
 void AddAcceptLossCommand(CommandSet& commands) {
   auto& options = commands.CreateOptions<AcceptLossOptions>();
   CLI::App& command = AddClientCommand(
@@ -68,7 +88,7 @@ void AddAcceptLossCommand(CommandSet& commands) {
 }  // namespace
 
 void AddBackupCommands(CommandSet& commands) {
-  auto& backup_options = commands.CreateOptions<SubmitOptions>();
+  auto& backup_options = commands.CreateOptions<BackupOrRestoreOptions>();
   CLI::App& backup = AddOperationCommand(commands, backup_options, "backup",
                                          "Back up every event, or manage a backup directory");
   backup.add_flag("--verify-all", backup_options.should_verify_all,
@@ -82,13 +102,14 @@ void AddBackupCommands(CommandSet& commands) {
   });
   AddDirectoryCommands(commands, backup);
 
-  auto& options = commands.CreateOptions<SubmitOptions>();
+  auto& options = commands.CreateOptions<BackupOrRestoreOptions>();
   CLI::App& restore =
       AddOperationCommand(commands, options, "restore", "Insert the events of a backup");
   restore.get_option("directory")->required();
   restore.add_option("name", options.backup_name, "Backup; by default, the latest");
   restore.add_flag("--allow-other-tzdata", options.allows_other_tzdata,
                    "Proceed although the cluster has converted local times with other rules");
+  AddFilterFlags(restore, options);
   AddTieOrderFlag(restore, options.tie_order);
   AddAcceptLossCommand(commands);
 }

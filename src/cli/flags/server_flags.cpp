@@ -1,5 +1,6 @@
 // The flags of node, coordinator, init and recover.
 #include "cli/flags/command_set.h"
+#include "cli/flags/s3_flags.h"
 #include "cli/flags/tls_flags.h"
 #include "cli/init.h"
 #include "cli/recover.h"
@@ -69,6 +70,7 @@ void AddNodeCommand(CommandSet& commands) {
   command.add_option("--data-dir", options.data_directory, "Data directory");
   command.add_option("--backup-root", options.backup.root,
                      "Directory within which backups may be written and read; by default, none");
+  AddS3Flags(command, config.s3);
   AddListFlag(command, "--coordinators", options.coordinator_addresses,
               "HOST:PORT of each coordinator");
   command.add_option("--listen", options.rpc_listen_address, "HOST:PORT for internal traffic")

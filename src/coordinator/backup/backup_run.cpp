@@ -125,6 +125,7 @@ proto::BackupTaskRequest BackupRun::MakeRequest(proto::BackupTaskKind kind) cons
   request.set_allows_other_tzdata(spec_.allows_other_tzdata());
   request.set_tie_order(spec_.tie_order());
   request.set_should_verify_all(spec_.should_verify_all());
+  if (spec_.has_filter()) *request.mutable_filter() = spec_.filter();
   return request;
 }
 
@@ -204,7 +205,10 @@ Status BackupRun::CheckRestoreIsComplete() const {
         "equal times; run `waybill upgrade finalize`, and repeat the restore",
         omitted_count);
   }
-  if (read_count + omitted_count == expected_count && progress.file_errors().empty()) {
+  // A node that restarts loses its file_errors, but the counts are part of its checkpoint.
+  const bool has_read_all_rows = spec_.has_filter() ? progress.counts().file_error_count() == 0
+                                                    : read_count + omitted_count == expected_count;
+  if (has_read_all_rows && progress.file_errors().empty()) {
     return omissions.empty() ? OkStatus() : absl::FailedPreconditionError(omissions);
   }
   std::string message = fmt::format(

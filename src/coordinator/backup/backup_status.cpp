@@ -2,15 +2,20 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 #include <absl/time/time.h>
 #include <simdjson.h>
 
 #include <algorithm>
 
+#include "manifest/backup_features.h"
+
 namespace waybill {
 namespace {
 
 constexpr size_t kMaxDirectorySize = 1024;
+// With the longest name of a file, a key stays within the 1,024 bytes that S3 allows.
+constexpr size_t kMaxBucketLocationSize = 900;
 constexpr size_t kMaxNameSize = 64;
 constexpr size_t kMaxErrorSize = 4 * kKiB;
 
@@ -18,6 +23,32 @@ constexpr size_t kMaxErrorSize = 4 * kKiB;
 constexpr const char* kBackupPhases[] = {"check the directory on every node", "copy the shards",
                                          "check the files and write the descriptor"};
 constexpr const char* kRestorePhases[] = {"check the backup on every node", "insert the events"};
+
+// No error quotes the text before a bucket's name is accepted, since it may have a password.
+Status CheckBucketLocation(std::string_view location) {
+  const std::vector<std::string> names =
+      absl::StrSplit(NormalizeBucketLocation(location.substr(kBucketScheme.size())), '/');
+  const auto is_bucket_byte = [](char byte) {
+    return absl::ascii_isalnum(byte) || byte == '-' || byte == '.' || byte == '_';
+  };
+  const std::string& bucket = names.front();
+  if (bucket.size() < 3 || bucket.size() > 63 || !std::ranges::all_of(bucket, is_bucket_byte)) {
+    return absl::InvalidArgumentError(
+        "the bucket of the location s3://BUCKET/PREFIX must have 3 to 63 letters, digits, periods, "
+        "hyphens or underscores; a host belongs in s3_endpoint, and keys in s3_credentials_file");
+  }
+  const auto is_invalid_name = [](const std::string& name) {
+    return name.empty() || name == "." || name == ".." || !simdjson::validate_utf8(name) ||
+           std::ranges::any_of(name, absl::ascii_iscntrl);
+  };
+  if (location.size() > kMaxBucketLocationSize || std::ranges::any_of(names, is_invalid_name)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the backup location is {:?}; expected at most {} bytes of UTF-8 without "
+                     "control characters, and no empty name, \".\" or \"..\" in the prefix",
+                     location, kMaxBucketLocationSize);
+  }
+  return OkStatus();
+}
 
 }  // namespace
 
@@ -27,6 +58,7 @@ std::string FormatError(const Status& error) {
 }
 
 Status CheckBackupLocation(std::string_view location) {
+  if (IsBucketLocation(location)) return CheckBucketLocation(location);
   // The grammar of RFC 3986, section 3.1.
   const auto scheme_end = std::ranges::find_if_not(location, [](char byte) {
     return absl::ascii_isalnum(byte) || byte == '+' || byte == '-' || byte == '.';
@@ -37,8 +69,8 @@ Status CheckBackupLocation(std::string_view location) {
   if (!has_scheme && location.find("://") == std::string_view::npos) return OkStatus();
   return MakeError(
       StatusCode::kInvalidArgument,
-      "the backup location {:?} has a URL scheme, and no scheme is supported; expected "
-      "the path of a directory, with \"./\" before a relative one that has a colon",
+      "the backup location {:?} has a URL scheme, and is not s3://BUCKET/PREFIX; expected "
+      "that or the path of a directory, with \"./\" before a relative one that has a colon",
       location);
 }
 
@@ -57,6 +89,7 @@ Status CheckBackupFields(const proto::OperationSpec& spec) {
                      kMaxDirectorySize, kMaxNameSize);
   }
   RETURN_IF_ERROR(CheckBackupLocation(directory));
+  if (IsBucketLocation(directory)) return OkStatus();
   if (!directory.starts_with('/') ||
       std::ranges::any_of(directory, [](char byte) { return std::iscntrl(uint8_t(byte)) != 0; })) {
     return MakeError(StatusCode::kInvalidArgument,
@@ -94,6 +127,7 @@ void AddCounts(const proto::BackupCounts& counts, proto::BackupCounts& sum) {
   sum.set_expired_count(sum.expired_count() + counts.expired_count());
   sum.set_omitted_count(sum.omitted_count() + counts.omitted_count());
   sum.set_uncertain_count(sum.uncertain_count() + counts.uncertain_count());
+  sum.set_file_error_count(sum.file_error_count() + counts.file_error_count());
 }
 
 uint64_t CountRestoredEvents(const proto::BackupCounts& counts) {

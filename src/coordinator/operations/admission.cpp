@@ -29,6 +29,7 @@ bool AreSpecsEqual(const proto::OperationSpec& left, const proto::OperationSpec&
          left.allows_other_tzdata() == right.allows_other_tzdata() &&
          left.tie_order() == right.tie_order() &&
          left.should_verify_all() == right.should_verify_all() &&
+         left.filter().SerializeAsString() == right.filter().SerializeAsString() &&
          std::ranges::is_permutation(left.shard_ids(), right.shard_ids());
 }
 

@@ -4,11 +4,14 @@
 
 #include "common/hash.h"
 #include "common/integer_text.h"
+#include "event/event_parser.h"
+#include "event/timestamp.h"
 #include "gateway/json/operation_json.h"
 #include "gateway/json/settings_json.h"
 #include "gateway/read_request.h"
 #include "gateway/removal_check.h"
 #include "gateway/tie_order_parameter.h"
+#include "manifest/backup_features.h"
 #include "manifest/used_offsets.h"
 #include "manifest/verification_schedule.h"
 #include "router/routing.h"
@@ -55,6 +58,39 @@ StatusOr<std::string> GetArgument(const Parameters& parameters, std::string_view
                    is_required ? "requires" : "does not take", parameter_name);
 }
 
+Status CheckFeature(const EndpointCall& call, const Feature& feature) {
+  RETURN_IF_ERROR(CheckTopology(call.router.GetTopology()));
+  return call.router.GetTopology()->CheckFeature(feature);
+}
+
+Task<Status> ReadRestoreFilter(EndpointCall& call, proto::OperationSpec& spec) {
+  const Parameters& parameters = call.parameters;
+  CO_ASSIGN_OR_RETURN(const auto time_zone, parameters.GetTimeZone());
+  CO_ASSIGN_OR_RETURN(const auto from_us, parameters.GetTime("from", time_zone));
+  CO_ASSIGN_OR_RETURN(const auto to_us, parameters.GetTime("to", time_zone));
+  const std::string* const shipment_id = parameters.FindValue("shipment_id");
+  if (!from_us && !to_us && shipment_id == nullptr) co_return OkStatus();
+  if (spec.kind() != proto::OPERATION_KIND_RESTORE) {
+    co_return absl::InvalidArgumentError(R"(only restore takes "from", "to" and "shipment_id")");
+  }
+  if (from_us && to_us && *from_us >= *to_us) {
+    co_return MakeError(StatusCode::kInvalidArgument, R"("from" ({}) is not before "to" ({}))",
+                        FormatTimestamp(*from_us), FormatTimestamp(*to_us));
+  }
+  proto::RestoreFilter& filter = *spec.mutable_filter();
+  if (from_us) filter.set_from_us(*from_us);
+  if (to_us) filter.set_to_us(*to_us);
+  if (shipment_id != nullptr) {
+    CO_RETURN_IF_ERROR(ValidateShipmentId(*shipment_id));
+    filter.set_shipment_id(*shipment_id);
+  }
+  CO_RETURN_IF_ERROR(CheckFeature(call, kPartialRestoreFeature));
+  // Gateway checks this only after the request has had its effect.
+  if (parameters.GetLocalTimes().IsEmpty()) co_return OkStatus();
+  co_return co_await call.router.GetZoneVerifier().CheckLocalTimes(
+      time_zone.value_or(absl::TimeZone()), parameters.GetLocalTimes());
+}
+
 StatusOr<proto::SubmitOperationRequest> ReadSubmitRequest(EndpointCall& call) {
   proto::SubmitOperationRequest request;
   proto::OperationSpec& spec = *request.mutable_spec();
@@ -75,6 +111,7 @@ StatusOr<proto::SubmitOperationRequest> ReadSubmitRequest(EndpointCall& call) {
       GetArgument(parameters, signature->name, "target_node", signature->has_target_node));
   ASSIGN_OR_RETURN(*spec.mutable_directory(),
                    GetArgument(parameters, signature->name, "directory", signature->has_directory));
+  if (IsBucketLocation(spec.directory())) RETURN_IF_ERROR(CheckFeature(call, kBucketFeature));
   if (const std::string* const name = parameters.FindValue("backup")) spec.set_backup_name(*name);
   ASSIGN_OR_RETURN(const bool allows_other_tzdata,
                    parameters.GetChoice("allow_other_tzdata", {"false", "true"}));
@@ -82,8 +119,7 @@ StatusOr<proto::SubmitOperationRequest> ReadSubmitRequest(EndpointCall& call) {
     if (spec.kind() != proto::OPERATION_KIND_RESTORE) {
       return absl::InvalidArgumentError(R"(only restore takes "allow_other_tzdata")");
     }
-    RETURN_IF_ERROR(CheckTopology(call.router.GetTopology()));
-    RETURN_IF_ERROR(call.router.GetTopology()->CheckFeature(kOffsetImportFeature));
+    RETURN_IF_ERROR(CheckFeature(call, kOffsetImportFeature));
     spec.set_allows_other_tzdata(true);
   }
   ASSIGN_OR_RETURN(const proto::TieOrder tie_order, GetTieOrder(call));
@@ -97,8 +133,7 @@ StatusOr<proto::SubmitOperationRequest> ReadSubmitRequest(EndpointCall& call) {
     if (spec.kind() != proto::OPERATION_KIND_BACKUP) {
       return absl::InvalidArgumentError(R"(only backup takes "verify_all")");
     }
-    RETURN_IF_ERROR(CheckTopology(call.router.GetTopology()));
-    RETURN_IF_ERROR(call.router.GetTopology()->CheckFeature(kVerificationScheduleFeature));
+    RETURN_IF_ERROR(CheckFeature(call, kVerificationScheduleFeature));
     spec.set_should_verify_all(true);
   }
   ASSIGN_OR_RETURN(const size_t is_dry_run, parameters.GetChoice("dry_run", {"false", "true"}));
@@ -120,6 +155,7 @@ StatusOr<uint64_t> GetOperationId(const EndpointCall& call) {
 
 EndpointResult SubmitOperation(EndpointCall& call) {
   CO_ASSIGN_OR_RETURN(auto request, ReadSubmitRequest(call));
+  CO_RETURN_IF_ERROR(co_await ReadRestoreFilter(call, *request.mutable_spec()));
   CO_ASSIGN_OR_RETURN(const bool allows_data_loss,
                       call.parameters.GetChoice("allow_data_loss", {"false", "true"}));
   if (request.spec().kind() == proto::OPERATION_KIND_FORGET_NODE) {

@@ -70,6 +70,10 @@ void AddBackupMembers(const proto::OperationStatus& status, Json& result) {
     if (counts.uncertain_count() > 0) details["uncertain_duplicates"] = counts.uncertain_count();
     details["expired"] = counts.expired_count();
     if (operation.backup().has_incomplete_counts()) details["has_uncounted_events"] = true;
+    const proto::RestoreFilter& filter = operation.spec().filter();
+    if (filter.has_from_us()) details["from"] = FormatTimestamp(filter.from_us());
+    if (filter.has_to_us()) details["to"] = FormatTimestamp(filter.to_us());
+    if (!filter.shipment_id().empty()) details["shipment_id"] = filter.shipment_id();
   }
 }
 

@@ -132,9 +132,9 @@ TEST_F(BackupDirectoryTest, VerificationNamesEveryMissingFile) {
 
 TEST_F(BackupDirectoryTest, TruncatedPartIsNotPresent) {
   const ManifestEntry entry = StorePart(MakeRows("a", 10));
-  EXPECT_EQ(directory_.CheckPartIsPresent(entry.part), OkStatus());
+  EXPECT_EQ(directory_.CheckPartsArePresent({&entry.part, 1}), OkStatus());
   disk_.OverwriteFile(directory_.GetPartPath(entry.part), "12345");
-  EXPECT_THAT(directory_.CheckPartIsPresent(entry.part), IsError(kDataLoss, "has 5 bytes"));
+  EXPECT_THAT(directory_.CheckPartsArePresent({&entry.part, 1}), IsError(kDataLoss, "has 5 bytes"));
 }
 
 TEST_F(BackupDirectoryTest, ClusterThatInitializesAtEachStepOfAnotherHasOneOwner) {
