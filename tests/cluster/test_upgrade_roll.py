@@ -1,21 +1,23 @@
 """`waybill upgrade roll`, with a command that restarts the processes of a local cluster."""
 
 import contextlib
+import signal
 import subprocess
 
 import pytest
 
 from harness.commands import BINARY_PATH
+from harness.events import make_batch
 from harness.load import run_load
 from harness.releases import get_previous_binary
 from harness.upgrades import list_outdated_processes, start_previous_release
-from harness.waiting import wait_until
+from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 PROCESS_COUNT = 9  # Three of each role.
 
 
 class RestartScript:
-    """Logs each restart. It blocks or fails while a file names the process."""
+    """Logs each restart. It blocks, fails or pauses the run if a file names the process."""
 
     def __init__(self, cluster, directory):
         self.cluster = cluster
@@ -29,6 +31,7 @@ class RestartScript:
             echo "stop $1 $2" >> restarts.log
             '{BINARY_PATH}' local stop "$1" --dir '{cluster.directory}'
             [ ! -e "fail-$1" ] || exit 7
+            if rm "pause-$1" 2>/dev/null; then kill -STOP $PPID; touch paused; fi
             if [ -e "block-$1" ]; then touch blocked; exec sleep 100; fi
             '{BINARY_PATH}' local start "$1" --dir '{cluster.directory}' --binary "$(cat binary)"
             echo "start $1 $2" >> restarts.log
@@ -93,6 +96,34 @@ def test_run_after_a_killed_one_starts_with_its_batch(script, tmp_path):
     script.run_roll()
     assert script.take_stopped_names() == ["node-1", "node-2"]
     assert not list_outdated_processes(script.cluster)
+
+
+def test_paused_and_killed_runs_leave_each_shard_two_replicas(cluster, tmp_path):
+    """Three runs share the fleet. A batch has the two nodes of a rack."""
+    script = RestartScript(cluster, tmp_path)
+    script.arguments += ["--batch-size", "2"]
+    shards = [set(cluster.list_replica_nodes(index)) for index in range(2)]
+    nodes = cluster.list_processes("node")
+    *_, paused_name, blocked_name = sorted(shards[0], key=lambda name: nodes[name]["rack"])
+    (tmp_path / f"pause-{paused_name}").touch()
+    (tmp_path / f"block-{blocked_name}").touch()
+    with script.start_roll() as paused_run:
+        wait_until((tmp_path / "paused").exists, "the pause")
+        with script.start_roll():
+            wait_until((tmp_path / "blocked").exists, "the takeover")
+            paused_run.send_signal(signal.SIGCONT)
+            assert paused_run.wait(TIMEOUT_SECONDS) == 1
+    assert cluster.get_api(paused_name).save_events(make_batch(20))["inserted"] == 20
+    (tmp_path / f"block-{blocked_name}").unlink()
+    script.run_roll()
+
+    stopped_names, max_stopped_count = set(), 0
+    for action, name, _ in (log := script.take_log()):
+        stopped_names.add(name) if action == "stop" else stopped_names.discard(name)
+        assert all(len(replicas & stopped_names) <= 1 for replicas in shards), log
+        max_stopped_count = max(max_stopped_count, len(stopped_names))
+    assert (stopped_names, max_stopped_count) == (set(), 2)
+    assert {name for _, name, role in log if role == "node"} == nodes.keys()
 
 
 def test_rollback_after_a_halt_restarts_the_finished_processes_too(script, tmp_path):
