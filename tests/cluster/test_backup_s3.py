@@ -278,20 +278,28 @@ def test_backups_of_earlier_releases_restore_from_a_bucket(target, server):
         assert_holds_golden_events(target)
 
 
+@pytest.fixture
+def private_proxy(server):
+    """It sees no request of source, whose nodes read their last backup every 10 s."""
+    with run_s3_proxy(server) as proxy:
+        yield proxy
+
+
 def test_wrong_settings_fail_at_once_and_reveal_no_secret(
-    new_cluster, location, proxy, server, tmp_path
+    new_cluster, private_proxy, server, tmp_path
 ):
-    cluster, path = new_cluster, tmp_path / "credentials"
+    cluster, proxy, path = new_cluster, private_proxy, tmp_path / "credentials"
+    location = Location(server, proxy)
     wrong_key, token = secrets.token_hex(20), secrets.token_hex(20)
     server.configure_nodes(cluster, proxy.url, path)
     cluster.bring_up("--shards", 1)
 
-    def assert_fails(url, cause, max_request_count=4):
+    def assert_fails(url, cause):
         flags = server.make_flags(proxy.url, path)
         for command in "backup", "restore":
             proxy.requests.clear()
             assert cause in get_failure(cluster, command, url)
-            assert len(proxy.requests) <= 2 * max_request_count, "a permanent error was retried"
+            assert len(proxy.requests) <= 8, "a permanent error was retried"
             assert cause in get_refusal(cluster, command, url, *flags)
         for command in "list", "verify", "prune":
             error = run_waybill("backup", command, url, *flags, expected_exit_code=1).stderr
