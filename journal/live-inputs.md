@@ -31,6 +31,20 @@ My wrong guesses, which the tests found:
 - A reader waits for four bytes to recognize compression, so a last fragment `S1` after a resume was never seen, and the
   position passed it. A resumed source now starts with four spaces.
 
+## Malformed lines
+
+An error that ends a file's parsing stopped `--follow` at every restart, and a growing file cannot be corrected. The command now
+rejects the record's first line, or takes it as the new header, and starts a reader that skips through that line. Counting lines
+also works in a compressed file, where an offset does not. Recovering within `RecordReader` was the other option, but the scan
+for decimal marks has a reader of its own, which would have stayed inside the quote. The command still stops if the columns of
+the later rows are unknown: after a header that does not parse, or a line that ends in a backslash.
+
+## A blocked output
+
+A signal only set a flag, so a full pipe on standard error kept the input from being saved. Writes now poll first, take
+`PIPE_BUF` bytes at most, and fail after a second once the flag is set. `O_NONBLOCK` would change the descriptor for the
+other processes that share it.
+
 ## Kafka
 
 librdkafka commits stored offsets itself, also before a rebalance, and refuses to store one for a revoked partition. So there

@@ -27,6 +27,10 @@ record on, encoded again in the input's character set and compression. Once the 
 prefix and the later bytes go to a new file, which is renamed over the old one. That happens only if it frees four times
 what it copies.
 
+At first a checkpoint needed a record that ends in the last decoded chunk of a member, so members that ended in 128 KiB of
+blank lines were never released. The reader now carries the last record until the member ends, since JSON needs it to
+select the format and to precede a comma. Empty members, which I had also suspected, did not reproduce the growth.
+
 The files that the command saves at its exit remain. Users correct an invalid event in them, which a raw, perhaps compressed
 spool with confirmed events does not allow, and they are the last resort if no directory is writable.
 
@@ -70,7 +74,5 @@ syncs, and 1.04, 1.12 and 2.15 s with them.
 - The pipe's own buffer is lost with its last descriptor, although the producer's writes have succeeded.
 - A kill just before a read from a socket or terminal leaves NUL bytes at the end of the file, which `ingest` reports.
 - A crash of the host loses what no sync has covered. A write to a pipe succeeds before any reader runs, so that is never nothing.
-- A checkpoint needs a record that ends in the last decoded chunk of a member. A feed whose members all end with an empty
-  member or with over 128 KiB of blank lines may never be released.
 - Released rows no longer show a decimal comma, and the end of a spool counts as the end of the input.
 - A kill during a release can leave a hidden `.waybill-spool-*`, which is a partial copy.

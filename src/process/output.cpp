@@ -12,6 +12,7 @@
 #include <atomic>
 #include <boost/locale/utf.hpp>
 #include <cerrno>
+#include <climits>
 #include <cstdio>
 #include <cstring>
 #include <functional>
@@ -32,15 +33,36 @@ std::atomic<bool> is_progress_line_visible = false;
 
 std::atomic<int> output_errno = 0;
 
+std::atomic<const std::atomic<bool>*> output_stop_flag = nullptr;
+
+// Returns false, from then on, once descriptor has been full for a second after a stop request.
+bool WaitUntilWritable(int descriptor) {
+  constexpr int kPollIntervalMs = 100;
+  constexpr int kMaxPollCountAfterStop = 10;
+  static std::array<std::atomic<int>, STDERR_FILENO + 1> poll_counts_after_stop;
+  std::atomic<int>& poll_count = poll_counts_after_stop.at(descriptor);
+  while (poll_count < kMaxPollCountAfterStop) {
+    pollfd request{.fd = descriptor, .events = POLLOUT};
+    if (poll(&request, 1, kPollIntervalMs) > 0) {
+      poll_count = 0;
+      return true;
+    }
+    const std::atomic<bool>* const stop_flag = output_stop_flag;
+    if (stop_flag != nullptr && *stop_flag) ++poll_count;
+  }
+  return false;
+}
+
 // Unlike stdio, waits for an inherited O_NONBLOCK descriptor. Returns the errno of a failure, or 0.
 int WriteToDescriptor(int descriptor, std::string_view bytes) {
+  // A writable pipe takes PIPE_BUF bytes without blocking.
+  const size_t max_size = output_stop_flag == nullptr ? bytes.size() : PIPE_BUF;
   while (!bytes.empty()) {
-    if (const ssize_t result = write(descriptor, bytes.data(), bytes.size()); result >= 0) {
+    if (!WaitUntilWritable(descriptor)) return ETIMEDOUT;
+    const ssize_t result = write(descriptor, bytes.data(), std::min(bytes.size(), max_size));
+    if (result >= 0) {
       bytes.remove_prefix(result);
-    } else if (errno == EAGAIN) {
-      pollfd request{.fd = descriptor, .events = POLLOUT};
-      poll(&request, 1, /*timeout=*/-1);
-    } else if (errno != EINTR) {
+    } else if (errno != EAGAIN && errno != EINTR) {
       return errno;
     }
   }
@@ -185,6 +207,10 @@ Status FlushOutput() {
   if (std::fflush(GetOutputFile()) == 0 && output_errno == 0) return OkStatus();
   return MakeError(StatusCode::kInternal, "cannot write the output: {}",
                    std::strerror(output_errno));
+}
+
+void AbandonBlockedOutputOnStop(const std::atomic<bool>& stop_flag) {
+  output_stop_flag = &stop_flag;
 }
 
 void PrintDiagnostic(std::string_view text) {

@@ -1,6 +1,7 @@
 // Terminal output.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
@@ -46,6 +47,9 @@ void PrintCsvRow(CsvRow cells);  // Escapes the cells if standard output is a te
 // Whether PrintCsvRow changes the text of this cell.
 bool IsEscapedInCsv(std::string_view cell);
 Status FlushOutput();
+// Once stop_flag is set, standard output and standard error each fail after blocking for a second.
+// stop_flag is static.
+void AbandonBlockedOutputOnStop(const std::atomic<bool>& stop_flag);
 
 // Writes text and a newline to standard error.
 void PrintDiagnostic(std::string_view text);

@@ -145,6 +145,59 @@ def test_csv_without_a_new_header_keeps_its_columns_and_rejects_the_rest_of_a_ro
     assert api.get_timeline(events[0]["shipment_id"][5:])["events"] == []
 
 
+@pytest.mark.parametrize("rotation_method", [None, "rename", "compress"])
+def test_malformed_csv_lines_cost_no_other_row(api, log, rotation_method):
+    events = [event | {"city": "Bonn"} for event in make_timeline(8)]
+    header, *rows = encode_events(events, "csv").splitlines(keepends=True)
+    swapped_header, *swapped_rows = (
+        ",".join(reversed(line.strip().split(","))) + "\r\n" for line in [header, *rows]
+    )
+    bad_lines = ['S1,"stray,a,b', 'S2,x",y', "S3,20" + header.strip(), 'S4,"unclosed']
+    lines = [header, rows[0], bad_lines[0] + "\n", rows[1], "\n", bad_lines[1] + "\n", rows[2]]
+    lines += [bad_lines[2] + "\n", rows[3], swapped_header, swapped_rows[4], swapped_rows[5]]
+    if rotation_method:  # Only the end of the file shows that no quote follows.
+        lines[-1:-1] = [bad_lines[3] + "\n"]
+    log.append_text("".join(lines))
+    result = run_waybill(*log.arguments, "--endpoint", api.url, expected_exit_code=1)
+    assert f"{log.path}: line 3: " in result.stderr
+    if rotation_method:
+        log.rotate_file(rotation_method)
+        log.append_text(swapped_header)
+    log.append_text(swapped_rows[6])
+    for event_count in 7, 8:
+        with log.follow_file("--rejects", log.rejects_path) as command:
+            wait_for_timeline(api, command, events[:event_count])
+            stop_command(command)
+        log.append_text(swapped_rows[7])
+    assert [(entry["line"], entry["record"]) for entry in log.read_rejects()] == [
+        (lines.index(line + "\n") + 1, line) for line in bad_lines if line + "\n" in lines
+    ]
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_damaged_rotated_file_is_one_rejection(api, log, is_truncated):
+    events = make_timeline(4)
+    log.append_text(encode_ndjson(events[:1]))
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, events[:1])
+        stop_command(command)
+    intact, damaged = (
+        gzip.compress(encode_ndjson(part).encode()) for part in (events[:2], events[2:3])
+    )
+    log.get_rotated_path("1.gz").write_bytes(
+        intact + damaged[:-8] + (b"" if is_truncated else b"x" * 8)
+    )
+    log.path.unlink()
+    log.append_text(encode_ndjson(events[3:]))
+    result = run_waybill(*log.arguments, "--endpoint", api.url, expected_exit_code=1)
+    assert "no line from this one on" in result.stderr
+    with log.follow_file("--rejects", log.rejects_path) as command:
+        wait_for_timeline(api, command, [*events[:2], events[3]])
+        stop_command(command)
+    [entry] = log.read_rejects()
+    assert (entry["file"], entry["line"]) == (str(log.get_rotated_path("1.gz")), 3)
+
+
 def test_writer_that_keeps_a_renamed_file_open_loses_no_line(api, log):
     events = make_timeline(4)
     lines = encode_ndjson(events).encode().splitlines(keepends=True)

@@ -1,6 +1,7 @@
 """The spool file of `waybill ingest` keeps a stream through SIGKILL and a power loss."""
 
 import contextlib
+import fcntl
 import gzip
 import json
 import os
@@ -16,7 +17,8 @@ from harness.events import encode_ndjson, make_timeline
 from harness.input_formats import encode_events
 from harness.mock_server import format_response, serve_responses
 from harness.power_loss import find_skip_reason, mount_disks
-from harness.waiting import wait_until
+from harness.units import MIB
+from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 UNAVAILABLE_RESPONSE = format_response('{"error": {"message": "no quorum"}}', 503)
 
@@ -145,3 +147,46 @@ def test_spool_has_the_last_read_from_a_socket_or_terminal(tmp_path, is_terminal
     [path] = tmp_path.glob("waybill-spool-*")
     assert path.read_bytes() == data
     process.wait()
+
+
+def test_spool_is_released_although_no_member_ends_with_a_record(api, tmp_path):
+    input_size = 0
+    arguments = "ingest", "-", "--endpoint", api.url, "--unsent-dir", tmp_path
+    with start_waybill(tmp_path / "ingest", *arguments) as command:
+        while input_size < 9 * MIB:
+            events = [event | {"description": "x" * 8000} for event in make_timeline(50)]
+            text = encode_ndjson(events).encode() + b"\n" * 300_000
+            data = gzip.compress(text, compresslevel=0) + gzip.compress(b"")
+            write_input(command, data)
+            input_size += len(data)
+            wait_until(lambda events=events: read_timeline(api, events) == events, "the events")
+        [path] = tmp_path.glob("waybill-spool-*")
+        wait_until(lambda: path.stat().st_size < 6 * MIB, "a release")
+    run_waybill("ingest", path, "--endpoint", api.url)
+
+
+def test_signal_saves_the_input_while_the_output_is_blocked(tmp_path):
+    text, bodies = encode_ndjson(make_timeline(3)), []
+    reader, writer = os.pipe()
+    os.write(writer, bytes(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ)))
+    with (
+        open(reader),
+        open(writer, "w") as full_pipe,
+        serve_responses(lambda _, body: bodies.append(body) or UNAVAILABLE_RESPONSE) as url,
+        subprocess.Popen(
+            [BINARY_PATH, "ingest", "-", "--endpoint", url, "--unsent-dir", tmp_path],
+            stdin=subprocess.PIPE,
+            stdout=full_pipe,
+            stderr=full_pipe,
+        ) as process,
+    ):
+        try:
+            process.stdin.write(text.encode())
+            process.stdin.flush()
+            wait_until(lambda: bodies, "a request")
+            process.terminate()
+            assert process.wait(TIMEOUT_SECONDS) == 1
+        finally:
+            process.kill()
+    [path] = tmp_path.iterdir()
+    assert path.read_text().strip() == text.strip()

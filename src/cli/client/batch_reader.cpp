@@ -47,17 +47,18 @@ Status BatchReader::ReleaseBatches(uint64_t end_index) {
 }
 
 void BatchReader::UpdatePosition() {
+  if (reader_.IsSkippingLines()) return;
   position_ = {verifier_.GetTakenByteCount() - undecoded_bytes_.size() - reader_.GetUnreadSize(),
                reader_.GetLine()};
 }
 
-void BatchReader::UpdateCheckpoint(const Record& record) {
+void BatchReader::UpdateCheckpoint() {
   const uint64_t offset = verifier_.GetTakenByteCount() - undecoded_bytes_.size();
   if (checkpoint_ || offset < last_checkpoint_offset_ + checkpoint_interval_ ||
       !source_->IsStream()) {
     return;
   }
-  std::optional<std::string> prefix = reader_.EncodeRestartPrefix(record, offset);
+  std::optional<std::string> prefix = reader_.EncodeRestartPrefix(offset);
   if (!prefix) return;
   checkpoint_ = Checkpoint{batch_index_, offset, *std::move(prefix)};
   last_checkpoint_offset_ = offset;
@@ -134,10 +135,12 @@ Status BatchReader::FillBatch(InputBatch& batch) {
 Status BatchReader::ReadRecord(Deadline deadline) {
   while (!record_) {
     Record record;
-    ASSIGN_OR_RETURN(const bool has_record, reader_.ReadRecord(record));
-    if (has_record) {
+    const StatusOr<bool> has_record = reader_.ReadRecord(record);
+    has_malformed_record_ = !has_record.ok();
+    RETURN_IF_ERROR(has_record.status());
+    UpdateCheckpoint();
+    if (*has_record) {
       record_ = record;
-      UpdateCheckpoint(record);
       break;
     }
     UpdatePosition();

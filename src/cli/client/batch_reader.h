@@ -44,6 +44,12 @@ class BatchReader final : public BatchStream {
   bool HasUnverifiedBytes() const {
     return verifier_.GetEncoding() && verifier_.GetUnverifiedSize() > 0;
   }
+  // These two give the cause of an error of ReadBatch. After the first, GetIncompleteText starts
+  // with the record.
+  bool HasMalformedRecord() const { return has_malformed_record_; }
+  bool HasDamagedCompression() const {
+    return has_last_bytes_ && !verifier_.GetDecompressionStatus().ok();
+  }
   std::optional<BatchFormat> FindFormat() const { return reader_.FindFormat(); }
   const CsvHeader* FindCsvHeader() const {
     return reader_.HasCsvHeader() ? &reader_.GetCsvHeader() : nullptr;
@@ -71,8 +77,8 @@ class BatchReader final : public BatchStream {
   };
 
   Status FillBatch(InputBatch& batch);
-  // Sets checkpoint_ if one is due. reader_ has just returned record.
-  void UpdateCheckpoint(const Record& record);
+  // Sets checkpoint_ if one is due.
+  void UpdateCheckpoint();
   void UpdatePosition();
   // Sets record_, unless the input ends or deadline passes first.
   Status ReadRecord(Deadline deadline);
@@ -102,6 +108,7 @@ class BatchReader final : public BatchStream {
   uint64_t body_line_ = 1;        // Of the next record in the current batch.
   size_t last_body_size_ = 0;
   Status error_;
+  bool has_malformed_record_ = false;
   bool is_at_end_ = false;
   bool is_closed_ = false;
 };

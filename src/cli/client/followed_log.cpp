@@ -1,5 +1,7 @@
 #include "cli/client/followed_log.h"
 
+#include <absl/strings/strip.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -114,20 +116,26 @@ class FollowedLog final : public BatchStream {
       InheritDialect(line);
     }
     InputDialect dialect = dialect_;
-    dialect.is_followed = true;
-    dialect.first_line = position.line;
     if (!dialect.format) dialect.format = position.format;
     if (!position.csv_header.empty()) {
       ASSIGN_OR_RETURN(
           dialect.csv_header,
           ParseCsvHeader(position.csv_header, position.csv_delimiter, dialect.key_names));
     }
-    auto source = std::make_unique<LogSource>(
-        selection_.file, selection_.is_live ? file.GetPath() : "", position.prefix);
-    source_ = source.get();
-    reader_.emplace(std::move(source), file.GetPath(), dialect,
-                    is_first_line_suspect_ ? 1 : max_event_count_);
+    StartReader(std::move(dialect));
     return OkStatus();
+  }
+
+  // It starts at selection_.position.
+  void StartReader(InputDialect dialect) {
+    const std::string& path = selection_.file->GetPath();
+    dialect.is_followed = true;
+    dialect.first_line = selection_.position.line;
+    auto source = std::make_unique<LogSource>(selection_.file, selection_.is_live ? path : "",
+                                              selection_.position.prefix);
+    source_ = source.get();
+    reader_.emplace(std::move(source), path, dialect,
+                    is_first_line_suspect_ ? 1 : max_event_count_);
   }
 
   // A rotation may fall within a line, and a writer that does not notice it repeats no header.
@@ -153,7 +161,10 @@ class FollowedLog final : public BatchStream {
     const uint64_t previous_size = reader_->GetReadByteCount();
     StatusOr<InputBatch> batch = reader_->ReadBatch();
     read_size_ += reader_->GetReadByteCount() - previous_size;
-    if (!batch.ok() && !source_->IsPaused()) return batch;
+    if (!batch.ok() && !source_->IsPaused()) {
+      if (reader_->HasMalformedRecord()) return SkipMalformedLine(batch.status());
+      return reader_->HasDamagedCompression() ? RejectRestOfFile(batch.status()) : batch;
+    }
     if (reader_->FindFormat() == BatchFormat::kJson) {
       return MakeError(StatusCode::kInvalidArgument,
                        "{}: --follow needs one event on each line, not a JSON array",
@@ -194,44 +205,95 @@ class FollowedLog final : public BatchStream {
     selection_.position = std::move(position);
   }
 
-  // The source has paused. Returns the last line of a complete file, if it has no line end.
-  StatusOr<InputBatch> FinishFile() {
-    const LogFile& file = *selection_.file;
-    InputBatch batch;
-    if (source_->HasReadCompleteFile()) {
-      RETURN_IF_ERROR(AddContext(AppendLastLine(batch), file.GetPath()));
-      if (!file.IsCompressed()) AdvancePosition(file.GetSize(), reader_->GetNextLine());
-      FollowPosition position = selection_.position;
-      if (file.IsCompressed()) position.prefix = file.ComputeWholePrefix();
-      position.is_complete = true;
-      StorePosition(std::move(position));
-    } else if (!selection_.is_live) {
-      tracker_.PostponeFile(file);
-    }
-    CloseReader();
-    return batch;
-  }
-
-  Status AppendLastLine(InputBatch& batch) {
-    if (reader_->HasUnverifiedBytes()) {
-      return absl::InvalidArgumentError("the compressed data is truncated");
-    }
-    const std::string_view text = TrimTrailingWhitespace(reader_->GetIncompleteText());
-    if (text.empty()) return OkStatus();
+  // Returns a batch whose only event is invalid, so that --on-invalid decides about it. text is the
+  // start of the reader's next line.
+  InputBatch MakeRejection(std::string_view text, const Status& error) const {
     const EventOrigin origin{.line = reader_->GetNextLine()};
-    if (HasLineEnd(text)) {
-      return MakeError(StatusCode::kInvalidArgument, "{}: a quoted cell has no closing quote",
-                       origin.FormatText());
-    }
+    InputBatch batch;
     if (reader_->FindCsvHeader() != nullptr) {
       batch.format = BatchFormat::kCsv;
       batch.body = reader_->FormatCsvHeader();
     }
     batch.AppendLine(text, origin);
-    if (batch.format == BatchFormat::kCsv || !IsJsonObject(text)) {
-      batch.event_error = absl::AbortedError("the rotated file ends within this line");
+    // The report adds the position again.
+    const std::string position =
+        fmt::format("{}: {}: ", selection_.file->GetPath(), origin.FormatText());
+    batch.event_error = Status(error.code(), absl::StripPrefix(error.message(), position));
+    return batch;
+  }
+
+  // A growing file cannot be corrected. So the first line of a malformed CSV record becomes the
+  // header or is rejected, and the lines that a stray quote has joined to it are rows again.
+  // Returns error if the columns of the later rows are unknown.
+  StatusOr<InputBatch> SkipMalformedLine(const Status& error) {
+    const CsvHeader* const header = reader_->FindCsvHeader();
+    const std::string_view text = reader_->GetIncompleteText();
+    const std::string_view line = GetFirstLine(text);
+    // After an escaped line end, the next line is only a fragment of a row.
+    if (header == nullptr || !HasLineEnd(text) || line.ends_with('\\')) return error;
+    InputDialect dialect = dialect_;
+    dialect.format = BatchFormat::kCsv;
+    dialect.last_skipped_line = reader_->GetNextLine();
+    // A writer that restarts within a row appends its header to it.
+    const bool has_same_header = line.ends_with(header->text);
+    StatusOr<CsvHeader> new_header = ParseCsvHeader(line, std::nullopt, dialect.key_names);
+    InputBatch batch;
+    if (!has_same_header && new_header.ok()) {
+      dialect.csv_header = *std::move(new_header);
+    } else if (has_same_header || CheckNoAppendedHeader(line, *header).ok()) {
+      dialect.csv_header = *header;
+      batch = MakeRejection(line, error);
+    } else {
+      return error;
     }
-    return OkStatus();
+    is_first_line_suspect_ = false;
+    StartReader(std::move(dialect));
+    return batch;
+  }
+
+  // For a compressed file, whose damaged bytes no checksum covers.
+  InputBatch RejectRestOfFile(const Status& error) {
+    InputBatch batch = MakeRejection("", error);
+    batch.event_error = MakeError(StatusCode::kInvalidArgument,
+                                  "{}; no line from this one on can be read", batch.event_error);
+    CompleteFile();
+    return batch;
+  }
+
+  // The source has paused. Returns the last line of a complete file, if it has no line end.
+  StatusOr<InputBatch> FinishFile() {
+    InputBatch batch;
+    if (!source_->HasReadCompleteFile()) {
+      if (!selection_.is_live) tracker_.PostponeFile(*selection_.file);
+      CloseReader();
+      return batch;
+    }
+    if (reader_->HasUnverifiedBytes()) {
+      return RejectRestOfFile(absl::InvalidArgumentError("the compressed data is truncated"));
+    }
+    const std::string_view text = TrimTrailingWhitespace(reader_->GetIncompleteText());
+    if (HasLineEnd(text)) {
+      return SkipMalformedLine(MakeError(StatusCode::kInvalidArgument,
+                                         "{}: line {}: a quoted cell has no closing quote",
+                                         selection_.file->GetPath(), reader_->GetNextLine()));
+    }
+    if (reader_->FindCsvHeader() == nullptr && IsJsonObject(text)) {
+      batch.AppendLine(text, {.line = reader_->GetNextLine()});
+    } else if (!text.empty()) {
+      batch = MakeRejection(text, absl::AbortedError("the rotated file ends within this line"));
+    }
+    CompleteFile();
+    return batch;
+  }
+
+  void CompleteFile() {
+    const LogFile& file = *selection_.file;
+    if (!file.IsCompressed()) AdvancePosition(file.GetSize(), reader_->GetNextLine());
+    FollowPosition position = selection_.position;
+    if (file.IsCompressed()) position.prefix = file.ComputeWholePrefix();
+    position.is_complete = true;
+    StorePosition(std::move(position));
+    CloseReader();
   }
 
   void CloseReader() {

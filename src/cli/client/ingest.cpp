@@ -92,7 +92,9 @@ class Ingester {
         target_(FormatTarget(options_)),
         batch_options_(MakeBatchOptions(options_)),
         total_size_(inputs.GetTotalSize()),
-        unsent_writer_(options_.unsent_directory) {}
+        unsent_writer_(options_.unsent_directory) {
+    AbandonBlockedOutputOnStop(stop_flag_);
+  }
 
   Task<> SendInputs() {
     if (!options_.is_dry_run) scope_.Spawn(ReportProgress());

@@ -16,6 +16,7 @@ struct InputDialect {
   void ConfigureReader(RecordReader& reader) const {
     reader.SetCsvKeyNames(key_names);
     reader.ResumeInput(first_line, csv_header);
+    if (last_skipped_line > 0) reader.SkipThroughLine(last_skipped_line);
   }
 
   std::optional<BatchFormat> format;  // As in RecordReader.
@@ -27,6 +28,7 @@ struct InputDialect {
   bool is_followed = false;
   uint64_t first_line = 1;
   std::optional<CsvHeader> csv_header;
+  uint64_t last_skipped_line = 0;  // It needs csv_header.
 };
 
 }  // namespace waybill

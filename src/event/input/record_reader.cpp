@@ -94,8 +94,49 @@ void RecordReader::ResumeInput(uint64_t line, std::optional<CsvHeader> csv_heade
   SelectCsvEscapes().IgnoreError();  // The other reader has reported it.
 }
 
+void RecordReader::SkipThroughLine(uint64_t line) {
+  line_skipper_.emplace(BatchFormat::kNdjson).SetLine(splitter_->GetLine());
+  last_skipped_line_ = line;
+  splitter_->SetLine(line);
+}
+
+void RecordReader::SkipLines() {
+  for (Record line; line_skipper_->SplitRecord(text_, is_at_end_, line).value_or(false);) {
+    if (line.position.line >= last_skipped_line_) return line_skipper_.reset();
+  }
+}
+
 StatusOr<bool> RecordReader::ReadRecord(Record& record) {
-  while (splitter_) {
+  if (line_skipper_) SkipLines();
+  StatusOr<bool> has_record = SplitEvent(record);
+  if (should_retain_text_ && has_record.value_or(false)) MoveRestartPoint(record);
+  return has_record;
+}
+
+void RecordReader::MoveRestartPoint(const Record& record) {
+  restart_offset_.reset();
+  // The first character must select the same format again.
+  if (!csv_header_ && !record.text.starts_with('{')) return;
+  restart_head_.clear();
+  if (format_ == BatchFormat::kJson) restart_head_ = record.position.array_index ? "[" : "[]";
+  restart_offset_ = (csv_header_ ? GetRetainedText() : record.text).data() - buffer_.data();
+}
+
+// The decoder may reach the end of a frame only many chunks after the last record. JSON needs that
+// record, to select the format and to precede a comma.
+void RecordReader::DiscardText(size_t size) {
+  if (restart_offset_ && *restart_offset_ < size && !csv_header_) {
+    restart_head_.append(buffer_, *restart_offset_, size - *restart_offset_);
+    restart_head_.resize(TrimTrailingWhitespace(restart_head_).size());
+    restart_head_ += '\n';
+    if (restart_head_.size() > kMaxBatchSize) restart_offset_.reset();
+  }
+  if (restart_offset_) *restart_offset_ -= std::min(*restart_offset_, size);
+  buffer_.erase(0, size);
+}
+
+StatusOr<bool> RecordReader::SplitEvent(Record& record) {
+  while (splitter_ && !line_skipper_) {
     ASSIGN_OR_RETURN(const bool has_record, splitter_->SplitRecord(text_, is_at_end_, record));
     if (!has_record) break;
     if (format_ == BatchFormat::kJson) return true;
@@ -136,7 +177,7 @@ bool RecordReader::DecodeInput(std::string_view& input, bool is_last) {
     is_at_end_ = true;
   } else {
     const size_t retained_size = GetRetainedSize();
-    buffer_.erase(0, buffer_.size() - text_.size() - retained_size);
+    DiscardText(buffer_.size() - text_.size() - retained_size);
     const StatusOr<bool> has_progress = decoder_.DecodeChunk(input, is_last, buffer_);
     text_ = std::string_view(buffer_).substr(retained_size);
     if (!has_progress.value_or(true)) return false;
@@ -161,18 +202,10 @@ std::string_view RecordReader::GetRetainedText() const {
   return {text_.data() - GetRetainedSize(), text_.size() + GetRetainedSize()};
 }
 
-std::optional<std::string> RecordReader::EncodeRestartPrefix(const Record& record,
-                                                             uint64_t consumed_size) const {
-  // The first character must select the same format again.
-  if (!decoder_.CanRestart(consumed_size) || (!csv_header_ && !record.text.starts_with('{'))) {
-    return std::nullopt;
-  }
-  std::string text = csv_header_ ? csv_header_->FormatLines() : "";
-  if (format_ == BatchFormat::kJson) text = record.position.array_index ? "[" : "[]";
-  std::string_view retained_text = GetRetainedText();
-  // TrimLine skips the byte order marks of concatenated files.
-  if (!csv_header_) retained_text.remove_prefix(retained_text.find('{'));
-  return decoder_.EncodeRestartPrefix(text.append(retained_text));
+std::optional<std::string> RecordReader::EncodeRestartPrefix(uint64_t consumed_size) const {
+  if (!restart_offset_ || !decoder_.CanRestart(consumed_size)) return std::nullopt;
+  std::string text = csv_header_ ? csv_header_->FormatLines() : restart_head_;
+  return decoder_.EncodeRestartPrefix(text.append(buffer_, *restart_offset_));
 }
 
 std::string RecordReader::TakeRetainedText() {
@@ -181,6 +214,7 @@ std::string RecordReader::TakeRetainedText() {
   buffer_.clear();
   text_ = buffer_;
   splitter_.reset();
+  restart_offset_.reset();
   return text;
 }
 

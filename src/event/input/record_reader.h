@@ -30,6 +30,9 @@ class RecordReader {
   void SetCsvKeyNames(std::optional<CsvKeyNames> names) { key_names_ = std::move(names); }
   // The input continues one of which another reader has read the records before line.
   void ResumeInput(uint64_t line, std::optional<CsvHeader> csv_header);
+  // After ResumeInput with a CSV header: discards the text up to the end of line, which is not
+  // blank, whatever its quotes.
+  void SkipThroughLine(uint64_t line);
 
   // Returns false if the decoded text has no further record. record is valid until the next
   // DecodeInput. An error names its line, and is final.
@@ -46,15 +49,15 @@ class RecordReader {
   // refused or not yet completed.
   std::string_view GetRetainedText() const;
   // Returns bytes that can replace the consumed_size bytes that DecodeInput has consumed, so that
-  // the input starts with record, which is the last one. Returns nothing if it cannot start there.
-  std::optional<std::string> EncodeRestartPrefix(const Record& record,
-                                                 uint64_t consumed_size) const;
+  // the input has no record before the last returned one. Returns nothing if it cannot start there.
+  std::optional<std::string> EncodeRestartPrefix(uint64_t consumed_size) const;
   // Removes and returns that text, with any bytes that the decoder cannot convert. It ends the
   // splitting: only DecodeInput and further calls may follow.
   std::string TakeRetainedText();
 
   // Of the consumed UTF-8 that follows the last complete record. It is not valid after an error.
   size_t GetUnreadSize() const;
+  bool IsSkippingLines() const { return line_skipper_.has_value(); }
   // Absent until the first character has selected it.
   std::optional<BatchFormat> FindFormat() const { return format_; }
   bool HasCsvHeader() const { return csv_header_.has_value(); }
@@ -72,6 +75,11 @@ class RecordReader {
   size_t GetMemorySize() const;
 
  private:
+  StatusOr<bool> SplitEvent(Record& record);
+  void SkipLines();
+  void MoveRestartPoint(const Record& record);
+  // Removes the first size bytes of buffer_.
+  void DiscardText(size_t size);
   void DetectFormat();
   // Of the text before text_ that buffer_ must keep.
   size_t GetRetainedSize() const;
@@ -90,6 +98,11 @@ class RecordReader {
   Status decoder_error_;  // Returned after the records that precede it.
   std::string buffer_;
   std::string_view text_;  // A suffix of buffer_, or borrowed.
+  // The text of a restart is restart_head_, and then buffer_ from restart_offset_, if that is set.
+  std::string restart_head_;
+  std::optional<size_t> restart_offset_;
+  std::optional<RecordSplitter> line_skipper_;  // Until it has passed last_skipped_line_.
+  uint64_t last_skipped_line_ = 0;
   bool is_at_end_ = false;
   std::optional<uint64_t> failed_line_;
   std::optional<RecordSplitter> splitter_;

@@ -63,6 +63,7 @@ TEST(InputSpoolTest, FileAndUnreadInputAlwaysHaveEveryUnconfirmedRecord) {
     for (size_t offset = 0, size = 0; offset < bytes.size(); offset += size) {
       size = 1 + random() % 200;
       input += CompressText(bytes.substr(offset, size), encoding);
+      if (random() % 4 == 0) input += CompressText("", encoding);
     }
     const auto read_records = [](const std::string& contents) {
       const FileDescriptor file = CreateMemoryFile(contents);
