@@ -62,6 +62,21 @@ kept no file open between chunks; they now do, and an object is read in aligned 
 The 60 s timeout of a job exists because a file system can hang. A request has its own, and reading years of erasure
 files can take longer, so a job in a bucket gets an hour.
 
+One shard of 444 MiB in 23 parts, SeaweedFS on the same disk, one run each at a load average of 40 to 100 on 32 cores. Seconds:
+
+| | directory | bucket | through a Python proxy that adds 30 ms (requests) |
+|---|---|---|---|
+| backup | 2.2 | 3.9 | 8.1 (218) |
+| the next backup | 0.35 | 0.40 | 2.2 (56) |
+| `list` | 0.04 | 0.04 | 0.24 (6) |
+| `verify` | 0.56 | 1.35 | 2.5 (250) |
+| restore | 4.3 | 4.9 | 7.2 (228) |
+| restore of one shipment | 0.25 | 3.8 | 8.3 (140) |
+| `delete` | 0.14 | 0.14 | 1.4 (39) |
+
+The nodes' CPU time was 1.4 to 1.6 s for each backup. The worst gap is the shipment: it reads the parts that have its hash
+one after the other, with about six dependent requests for each.
+
 ## The flags of `backup` and `restore`
 
 If they reached the nodes, any admin key could make a node read a file and sign requests to another host with its
