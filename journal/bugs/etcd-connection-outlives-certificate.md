@@ -14,3 +14,9 @@ certificate had expired, or its CA had left `ca.pem`.
 would need a proxy before etcd, or regular restarts. Replacing the CA, the remedy for a leaked key, does end it.
 
 **Tests.** `test_etcd_certificates.py`.
+
+| option for the client's certificate | why it was not built |
+|---|---|
+| The launcher ends TLS, and forwards to a Unix socket | Every commit would cross the launcher, and to cover the peer port so would each replication. Its stalls would become etcd's. |
+| The launcher shuts down old sockets through `pidfd_getfd` | It bounds only the age, needs the right to trace etcd, and cuts the coordinators' calls in flight. |
+| A daily restart | It bounds only the age, at three leader or connection changes a day. |
