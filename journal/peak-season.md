@@ -44,7 +44,7 @@ A trace of the event loops at 48 x 3, on a busy machine, showed no iteration wit
 waited up to 200 ms for a CPU, and a batch waits for the slowest of 48 writers. A starting node uses 170 ms of CPU time, of which 27% zeroes
 the huge pages of its heap and 5% loads libraries; nothing else stands out. So the rest is the shared machine.
 
-Three ways to make the catch-up yield were built and not kept (commit e9820992). One shard in the simulator, with a machine for
+Three ways to make the catch-up yield were built and not kept (the commit "Try three ways to slow a returning replica's catch-up", which the next one reverts). One shard in the simulator, with a machine for
 each process; the cells are the worst half-second p99 after the return, and the time until the replica was ready.
 
 | catch-up | 1 Gbit/s, 42,000 events/s, down for 20 s | 200 Mbit/s, 10,400 events/s, down for 30 s |
@@ -57,8 +57,9 @@ each process; the cells are the worst half-second p99 after the return, and the 
 The p99 during the outage was 143 and 115 ms, so no variant has a gain that one seed resolves. Two of them keep the shard
 at two replicas for longer.
 
-A returned node is now asked last by lookups for 2 s, and is not checked as a relay for 1 s. It answers probes before it can serve, so a
-third of the lookups had visited it only to be refused, and a resumed one became the relay while it worked off its backlog.
+A returned node is now asked last by lookups for 2 s. It answers probes before it can serve, so a third of the lookups had
+visited it only to be refused. Its gain in latency was not measured by itself. The same delay for relays was built and removed:
+a relay that has failed a call already yields for a minute, and a simulated one that resumed on a tenth of a CPU gave a p99 of 69 ms either way.
 
 Rejected on paper: resuming an etcd member without the transfer, and repeating the start with one after a panic. An old copy with an uncommitted
 tail could then commit that tail, if it reaches the index that the leader remembers.

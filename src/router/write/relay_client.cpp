@@ -23,11 +23,10 @@ std::optional<Recipient> RelayClient::ChooseRelay(const Topology& topology,
                                                   const proto::Shard& first_shard) {
   RecipientList candidates;
   AppendReachableReplicas(topology, first_shard, proto::REPLICA_STATE_ACTIVE, 0, rpc_, candidates);
-  // A node is reachable before it has caught up, so one that returns needs a check too. One
-  // that has only been paused passes it at once, while it works off its backlog.
+  // A node is reachable before it has caught up, so one that returns needs a check too.
   for (const proto::ReplicaAssignment& replica : first_shard.replicas()) {
     if (std::ranges::count(candidates, replica.node_id(), &Recipient::node_id) == 0) {
-      avoided_relays_[replica.node_id()].check_time = clock_.GetTime() + kCheckInterval;
+      avoided_relays_.try_emplace(replica.node_id(), false, clock_.GetTime());
     }
   }
   for (const Recipient candidate : std::views::reverse(candidates)) {
