@@ -27,10 +27,6 @@ FetchPlan PlanFetches(const PartIndex::PartList& missing_parts, const ShardState
   PartIndex::PartList new_parts;
   PartIndex::PartList old_parts;
   for (const LivePart* part : missing_parts) {
-    static const bool x_defer = getenv("X_DEFER");
-    static const TimePoint x_start = context.GetTime();
-    if (x_defer && part->entry.level == 0 && !state.IsCaughtUp() && state.PredatesStart(part->entry) &&
-        state.GetIndex().GetInsertPartBytes() > kMiB && context.GetTime() < x_start + 5s) continue;
     if (part->entry.level == 0 || !part->merge_inputs.empty()) {
       live_parts.push_back(part);
     } else {
@@ -43,8 +39,7 @@ FetchPlan PlanFetches(const PartIndex::PartList& missing_parts, const ShardState
     list.insert(list.end(), parts.begin(), parts.end());
   };
   append_parts(new_parts, true);
-  static const bool x_bulk = getenv("X_BULK");
-  append_parts(old_parts, !is_seeding && !x_bulk);
+  append_parts(old_parts, !is_seeding);
 
   SortByStability(bulk_parts, state.GetIndex(), context.options.merge, context.GetTime());
   // An interrupted download is finished first, so that partial files do not accumulate.

@@ -154,8 +154,6 @@ void Reconciler::StartLiveFetch(PartId id) {
   if (part == nullptr || busy_parts_.size() >= kMaxBusyParts) return;
   const bool is_small = part->entry.part.byte_count <= kMaxSmallPartBytes;
   uint64_t& transfer_count = is_small ? small_transfer_count_ : large_transfer_count_;
-  static const bool x_window = getenv("X_WINDOW");
-  if (x_window && !state_.IsCaughtUp() && small_transfer_count_ + large_transfer_count_ >= 2) return;
   if (transfer_count < (is_small ? kMaxSmallTransfers : kMaxLargeTransfers)) {
     tasks_.Spawn(FetchPart(part->entry, TransferClass::kLive, transfer_count, 1));
   }

@@ -226,7 +226,7 @@ class Launcher {
                           plan.reason);
     }
     LogInfo("taking a step towards the start", {{"step", plan.reason}});
-    if (plan.needs_new_leader && !getenv("X_NOXFER") && !CheckCallResult(co_await admin_.MoveLeader(
+    if (plan.needs_new_leader && !CheckCallResult(co_await admin_.MoveLeader(
                                      leadership_.leader_endpoint, leadership_.follower_id))) {
       co_return false;
     }
