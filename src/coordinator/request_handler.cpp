@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/log.h"
-#include "manifest/headless_insert.h"
 #include "manifest/placement.h"
 #include "manifest/proto_conversion.h"
 #include "manifest/topology_delta.h"
@@ -175,13 +174,10 @@ Task<StatusOr<proto::CommitGroupResponse>> RequestHandler::HandleCommitGroup(
   for (int index = 0; index < request.commits_size(); ++index) {
     const proto::CommitRequest& commit = request.commits(index);
     proto::CommitResponse& result = *response.add_commits();
-    if (IsHeadlessInsert(commit)) {
-      *result.mutable_update()->mutable_position() = state_.GetPosition();
-      result.set_outcome(outcomes[index]);
-    } else if (outcomes[index] != proto::COMMIT_OUTCOME_UNSPECIFIED &&
-               CheckCanUpdate(commit.sender()).ok() &&
-               !UpdatePacer::IsLarge(state_.GetUpdateSize(commit.cursor())) &&
-               state_.FillUpdate(commit.cursor(), result.mutable_update()).ok()) {
+    if (outcomes[index] != proto::COMMIT_OUTCOME_UNSPECIFIED &&
+        CheckCanUpdate(commit.sender()).ok() &&
+        !UpdatePacer::IsLarge(state_.GetUpdateSize(commit.cursor())) &&
+        state_.FillUpdate(commit.cursor(), result.mutable_update()).ok()) {
       result.mutable_header()->set_topology_version(response.header().topology_version());
       result.set_outcome(outcomes[index]);
     }

@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "manifest/attach.h"
-#include "manifest/headless_insert.h"
 #include "manifest/quorum.h"
 #include "manifest/record_builder.h"
 
@@ -69,9 +68,7 @@ Decision<proto::CommitOutcome> RecordBuilder::AddCommit(const proto::CommitReque
   if (std::ranges::count(changed_shard_ids_, shard_id) > 0) return std::nullopt;
   // A seeding replica never commits, so the request is from an earlier replica on that node.
   const auto* replica = shard == nullptr ? nullptr : FindAssignment(*shard, sender_id);
-  if (IsHeadlessInsert(request)
-          ? shard == nullptr
-          : replica == nullptr || replica->state() == proto::REPLICA_STATE_SEEDING) {
+  if (replica == nullptr || replica->state() == proto::REPLICA_STATE_SEEDING) {
     return proto::COMMIT_OUTCOME_UNASSIGNED;
   }
   if (request.has_attach()) RETURN_IF_ERROR(topology.CheckFeature(kAttachFeature));
@@ -88,8 +85,7 @@ Decision<proto::CommitOutcome> RecordBuilder::DecideCommit(const proto::CommitRe
   const Manifest& manifest = state_.FindShard(shard.id())->GetManifest();
   if (IsAlreadyCommitted(manifest, commit)) return proto::COMMIT_OUTCOME_COMMITTED;
   const bool has_head_moved = FromProto(request.expected_head()) != FindHead(shard.id(), manifest);
-  if (commit.IsInsert() ? has_head_moved && !IsHeadlessInsert(request)
-                        : HasRetiredInput(manifest, commit)) {
+  if (commit.IsInsert() ? has_head_moved : HasRetiredInput(manifest, commit)) {
     return proto::COMMIT_OUTCOME_CONFLICT;
   }
   if (commit.is_attach && HasAttachConflict(request, manifest, commit)) {

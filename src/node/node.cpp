@@ -26,7 +26,6 @@
 #include "replica/change_service.h"
 #include "replica/expiry_cleanup.h"
 #include "replica/replica_set.h"
-#include "replica/write/quorum_writer.h"
 #include "router/write/write_relay.h"
 #include "runtime/backoff.h"
 #include "runtime/task_group.h"
@@ -113,8 +112,8 @@ class Node::Implementation {
         coordinators_(runtime, rpc_, options_.coordinator_addresses),
         topology_watcher_(runtime.clock, topology_, topology_changed_,
                           [this] { replicas_.RequestTopology(); }),
-        router_(runtime, rpc_, coordinators_, topology_watcher_, MakeRelayOptions()),
-        relay_(runtime, rpc_, coordinators_, topology_watcher_, MakeRelayOptions(),
+        router_(runtime, rpc_, coordinators_, topology_watcher_, options_.relay),
+        relay_(runtime, rpc_, coordinators_, topology_watcher_, options_.relay,
                options_.replica.write.commit_tick, [this] { return CanRelay(); }),
         restore_writer_(runtime, rpc_, topology_watcher_),
         queries_(runtime, replicas_),
@@ -131,14 +130,6 @@ class Node::Implementation {
         witness_(runtime, keeper_, topology_watcher_, options_.data_directory),
         server_(runtime) {}
 
-  RelayOptions MakeRelayOptions() {
-    RelayOptions relay = options_.relay;
-    relay.write_parts = [this](std::vector<proto::WriteRequest> requests) {
-      return quorum_writer_.WriteParts(std::move(requests));
-    };
-    return relay;
-  }
-
   Status Start() {
     run_identity_.set_registration_nonce(runtime_.random() | 1);
     AddIdentifyMethod(server_, run_identity_);
@@ -147,7 +138,6 @@ class Node::Implementation {
     });
     replicas_.AddMethods(server_);
     relay_.Start(server_);
-    quorum_writer_.AddMethods(server_);
     queries_.AddMethods(server_);
     changes_.AddMethods(server_);
     repair_.AddMethods(server_);
@@ -510,7 +500,6 @@ class Node::Implementation {
   std::optional<LinkMonitor> link_monitor_;
   std::optional<DiskProbe> disk_probe_;
   ReplicaSet replicas_;
-  QuorumWriter quorum_writer_{context_, replicas_, coordinators_};
   TopologyWatcher topology_watcher_;
   Router router_;
   WriteRelay relay_;

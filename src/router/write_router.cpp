@@ -145,11 +145,7 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t>
     shard.progress = {deadline, batch.start_time};
   }
 
-  if (can_relay && relay_options_.part_builder == InsertPath::kGateway) {
-    co_await WriteParts(batch);
-  } else if (can_relay) {
-    StartRelayedWrites(batch);
-  }
+  if (can_relay) StartRelayedWrites(batch);
   if (!batch.is_relayed && batch.is_live) {
     batch.cohort.set_id(batch.id);
     batch.cohort.set_call_count(std::ranges::count_if(
@@ -200,31 +196,6 @@ Task<> WriteRouter::LingerIfBusy() {
   }
   ++small_batch_count_;
   if (is_lingering_) co_await SleepUntil(runtime_.clock, linger_end_time_);
-}
-
-Task<> WriteRouter::WriteParts(BatchWrite& batch) {
-  std::vector<std::pair<ShardWrite*, PieceWrite>> writes;
-  std::vector<proto::WriteRequest> requests;
-  for (ShardWrite& shard : batch.shards) {
-    if (shard.unsent_pieces.size() != 1) continue;
-    const PieceWrite write =
-        batch.MakePieceWrite(shard, shard.TakeOrderedPieces().front(), shard.hash_range);
-    batch.rows->FillRequest(write.piece, write.hash_range, requests.emplace_back());
-    requests.back().set_write_id(write.write_id);
-    writes.emplace_back(&shard, write);
-  }
-  const auto responses = co_await relay_options_.write_parts(std::move(requests));
-  const TimePoint now = runtime_.clock.GetTime();
-  for (size_t index = 0; index < writes.size(); ++index) {
-    auto& [shard, write] = writes[index];
-    if (responses[index]) {
-      batch.RecordOutcome(write, &*responses[index], now);
-      batch.result.AddResponse(*responses[index], batch.GetHistory(write, now));
-    } else {
-      write.attempts.has_unknown_outcome = true;
-      batch.senders.Spawn(WritePiece(batch, *shard, write, batch.result));
-    }
-  }
 }
 
 void WriteRouter::StartRelayedWrites(BatchWrite& batch) {

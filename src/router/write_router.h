@@ -52,7 +52,6 @@ class WriteRouter {
   bool IsLateBatch(const PartitionedBatch& rows) const;
   Task<> LingerIfBusy();
 
-  Task<> WriteParts(BatchWrite& batch);
   // Takes the shards' shares that a relay should combine with those of other batches.
   void StartRelayedWrites(BatchWrite& batch);
   Task<> WriteThroughRelay(BatchWrite& batch, Recipient relay, std::vector<size_t> shard_indexes);

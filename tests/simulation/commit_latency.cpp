@@ -21,8 +21,7 @@ constexpr size_t kBatchEventCount = 1000;
 
 bool IsWriteMethod(uint16_t id) {
   return id == kWriteMethod.id || id == kReplicateMethod.id || id == kCommitMethod.id ||
-         id == kRelayWriteMethod.id || id == kRelayCommitMethod.id || id == kCommitGroupMethod.id ||
-         id == 763;
+         id == kRelayWriteMethod.id || id == kRelayCommitMethod.id || id == kCommitGroupMethod.id;
 }
 
 class LatencyRun {
@@ -115,17 +114,11 @@ int RunCommand(int argument_count, char** arguments) {
   app.add_option("--straggler-probability", straggler_probability,
                  "That a message takes up to 10 ms");
   app.add_flag("--no-relays", has_no_relays);
-  InsertPath part_builder = InsertPath::kWriter;
-  app.add_option("--part-builder", part_builder, "1 for the relays, 2 for the gateways");
-  bool always_relays = false;
-  app.add_flag("--always-relay", always_relays);
   CLI11_PARSE(app, argument_count, arguments);
 
   Scenario scenario = MakeRealisticScenario(shard_count);
   write.commit_tick = tick_ms * 1ms;
-  if (always_relays) write.min_relayed_writes_per_tick = 0;
   scenario.node.replica.write = write;
-  scenario.node.relay.part_builder = part_builder;
   if (has_no_relays) scenario.node.relay.min_shard_count = shard_count + 1;
   scenario.network.long_latency_probability = straggler_probability;
   scenario.network.long_latency = {1500us, 10ms};

@@ -99,8 +99,6 @@ void AddNodeCommand(CommandSet& commands) {
                   "Most uncommitted insert parts of a shard")
       ->check(CLI::Range(1, 32))
       ->capture_default_str();
-  command.add_option("--part-builder", options.relay.part_builder,
-                     "An unsafe prototype: 1 for the relays, 2 for the gateways");
   AddDurationFlag(command, "--slow-commit-ms", options.replica.write.slow_commit_threshold, 1ms, 1,
                   "Log the stages of a commit that takes this long");
   MergePolicy& merge = options.replica.merge;

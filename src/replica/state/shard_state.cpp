@@ -256,10 +256,6 @@ void ShardState::MarkCurrent(TimePoint time) {
 
 void ShardState::MarkAgreed(TimePoint time) {
   if (is_retired_) return;
-  // A part without an expected head may be acknowledged although no replica knows of its commit.
-  for (const auto& [id, part] : unlisted_parts_) {
-    if (part.expected_head_version == UINT64_MAX) return;
-  }
   agreement_time_ = std::max(agreement_time_, time);
   changed_.NotifyAll();
 }

@@ -3,26 +3,13 @@
 #pragma once
 
 #include <cstddef>
-#include <functional>
-#include <optional>
-#include <vector>
 
 #include "common/range.h"
 #include "manifest/topology.h"
-#include "proto/node.pb.h"
-#include "runtime/task.h"
 
 namespace waybill {
 
-// The node that builds the insert parts. All but kWriter are prototypes, and unsafe.
-enum class InsertPath : uint8_t { kWriter, kRelay, kGateway };
-
 struct RelayOptions {
-  InsertPath part_builder = InsertPath::kWriter;
-  // As QuorumWriter::WriteParts.
-  std::function<Task<std::vector<std::optional<proto::WriteResponse>>>(
-      std::vector<proto::WriteRequest>)>
-      write_parts;
   // A cluster with fewer shards has no relays, which would save it few messages for two more hops.
   size_t min_shard_count = 8;
   // The size of the groups, until there are six.

@@ -124,31 +124,13 @@ Task<> WriteRelay::RunTicks() {
     // The timer may be early by the wall clock.
     cohort_.set_id((clock_.GetWallTimeUs() * 1us + tick / 8) / tick);
     cohort_.set_call_count(CountRelayGroups(*topology_.GetTopology(), options_));
-    if (options_.part_builder == InsertPath::kRelay) {
-      tasks_.Spawn(WriteParts(std::exchange(requests_, {})));
-    }
     for (auto& [key, request] : std::exchange(requests_, {})) {
       tasks_.Spawn(SendRequest(key, std::move(request)));
     }
   }
 }
 
-Task<> WriteRelay::WriteParts(std::map<RequestKey, ShardRequest> requests) {
-  std::vector<proto::WriteRequest> messages;
-  for (const auto& [key, request] : requests) {
-    proto::WriteRequest& message = messages.emplace_back(request.message);
-    ToProto(HashRange{std::get<1>(key), std::get<2>(key)}, message.mutable_hash_range());
-    *message.mutable_cohort() = cohort_;
-  }
-  auto responses = co_await options_.write_parts(std::move(messages));
-  auto response = responses.begin();
-  for (auto& [key, request] : requests) {
-    tasks_.Spawn(SendRequest(key, std::move(request), std::move(*response++)));
-  }
-}
-
-Task<> WriteRelay::SendRequest(RequestKey key, ShardRequest request,
-                               std::optional<proto::WriteResponse> known_response) {
+Task<> WriteRelay::SendRequest(RequestKey key, ShardRequest request) {
   const auto [is_late, first_hash, last_hash] = key;
   const HashRange hash_range = {first_hash, last_hash};
   const ShardId shard_id = GetShardForHash(*topology_.GetTopology(), first_hash).id();
@@ -168,12 +150,7 @@ Task<> WriteRelay::SendRequest(RequestKey key, ShardRequest request,
                          .has_other_route = true};
   WriteAttempts attempts;
   const auto get_request = [&]() -> proto::WriteRequest& { return request.message; };
-  StatusOr<proto::WriteResponse> response;
-  if (known_response) {
-    response = *std::move(known_response);
-  } else {
-    response = co_await sender_.SendRequest(hash_range, get_request, progress, attempts);
-  }
+  auto response = co_await sender_.SendRequest(hash_range, get_request, progress, attempts);
   if (!is_late) commits_.CancelCommit(shard_id, tick);
 
   google::protobuf::RepeatedPtrField<proto::WriteResponse> counts;

@@ -51,10 +51,7 @@ class WriteRelay {
                    const std::shared_ptr<GatewayCall>& call);
   Duration GetTick() const;
   Task<> RunTicks();
-  Task<> WriteParts(std::map<RequestKey, ShardRequest> requests);
-  // With a response, it only answers the gateways.
-  Task<> SendRequest(RequestKey key, ShardRequest request,
-                     std::optional<proto::WriteResponse> known_response = {});
+  Task<> SendRequest(RequestKey key, ShardRequest request);
 
   Clock& clock_;
   TopologyWatcher& topology_;
