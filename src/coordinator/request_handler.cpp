@@ -7,7 +7,6 @@
 #include "manifest/proto_conversion.h"
 #include "manifest/topology_delta.h"
 #include "manifest/upgrade_rules.h"
-#include "common/trace_tmp.h"
 
 namespace waybill {
 namespace {
@@ -137,7 +136,7 @@ Task<StatusOr<proto::CommitResponse>> RequestHandler::HandleCommit(proto::Commit
   };
   CO_ASSIGN_OR_RETURN(auto forwarded,
                       co_await dispatcher_.DispatchRequest(
-                          kCommitMethod, request, Ctl(5) && !request.inputs().empty() ? Urgency::kDelayable : cohorts_.AddCall(request.cohort()), command));
+                          kCommitMethod, request, cohorts_.AddCall(request.cohort()), command));
   if (forwarded) co_return *std::move(forwarded);
 
   CO_ASSIGN_OR_RETURN(const proto::CommitOutcome outcome, *decision);

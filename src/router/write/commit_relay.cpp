@@ -1,7 +1,6 @@
 #include "router/write/commit_relay.h"
 
 #include <algorithm>
-#include "common/trace_tmp.h"
 
 namespace waybill {
 
@@ -24,7 +23,6 @@ bool CommitRelay::IsComplete(const Group& group) const {
 Task<StatusOr<proto::CommitResponse>> CommitRelay::HandleCommit(proto::RelayCommitRequest request,
                                                                 Duration max_delay) {
   const ShardId shard_id = request.commit().cursor().shard_id();
-  Trace(12, shard_id, request.commit().cohort().id());
   late_shard_ids_.erase(shard_id);
   CancelCommit(shard_id, request.relay_tick());
   const bool is_first = open_group_ == nullptr;
@@ -52,10 +50,7 @@ Task<> CommitRelay::SendGroup(std::shared_ptr<Group> group, TimePoint deadline) 
   });
   open_group_ = nullptr;
   ++call_count_;
-  const uint64_t cid = group->request.commits(0).cohort().id();
-  Trace(13, group->request.commits_size(), cid);
   group->response = co_await coordinators_.Call(kCommitGroupMethod, std::move(group->request));
-  Trace(15, 0, cid);
   group->finished.NotifyAll();
 }
 
