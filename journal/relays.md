@@ -41,6 +41,8 @@ relay is a lost message.
   was about to fail, and so failed once itself. A failure now holds back all later commits, and none takes a shorter route
   than its predecessor.
 - **A relay without coordinators** kept the topology from before a split, and retried for 800 ms. It now returns misrouted rows at once.
+- **A row within a lost part** failed its tick's whole request, which the relay then retried for 800 ms. The writer now refuses such a
+  request at once, as a request error. The gateways write directly, and only the batch with that row waits.
 
 ## Figures
 
@@ -108,7 +110,7 @@ with a relay, so they would refuse bounded reads after losing it and the coordin
 
 - **The outcome rides on the next tick**, which saves two messages more. It needs that acknowledgement, and more lookups with a token would call a coordinator.
 - **Votes go straight to the relay**, which saves one hop, but moves the rules for holders and racks there.
-- **The relay builds the parts**, and any two replicas suffice. See [separate machines](#separate-machines).
+- **The relay builds the parts**, and any two replicas suffice: only as [a prototype](any-two-replicas.md).
 
 ## Separate machines
 
@@ -139,5 +141,10 @@ other run had a failed request or a wrong answer.
   the bypass now covers this case: without a configured tick, 48 shards use relays from 625 batches a second, and 160 from 190. Those thresholds
   follow from the simulator's message counts, and were not run on separate machines.
 - **Single machines do seem to set the tail.** The median writer's syncs took 4 ms, and the worst writer's 8 to 37 on average; the mean commit
-  took about 22 ms, and the median batch about 80. The design in which any two replicas suffice is therefore the next to build. It
-  must not put a single relay in the writer's place.
+  took about 22 ms, and the median batch about 80. The design in which any two replicas suffice was therefore [built and compared](any-two-replicas.md).
+
+### One stalled writer ended the bypass
+
+A later series at 48 x 3 had a median of 98 to 118 ms, against release 3's 69 to 97. The load was 500 batches a second, below the threshold of 625. Yet the counters showed
+a fifth of the shares and a third of the commits passing a relay. A gateway ended its bypass if any one of 48 writers reported a high rate, and a
+writer that has stalled counts its backlog as one. The majority of a batch's writers now decides. The simulator tests that rule; it has not run on separate machines.

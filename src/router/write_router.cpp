@@ -75,7 +75,7 @@ struct WriteRouter::BatchWrite {
   void RecordOutcome(const PieceWrite& write, const proto::WriteResponse* response,
                      TimePoint time) {
     may_have_saved_rows |= response != nullptr || write.attempts.has_unknown_outcome;
-    has_busy_shard |= response == nullptr || !response->is_idle();
+    ++(response != nullptr && response->is_idle() ? idle_response_count : busy_response_count);
     if (response != nullptr) confirmation_time = std::max(confirmation_time, time);
   }
 
@@ -96,7 +96,8 @@ struct WriteRouter::BatchWrite {
   bool is_live = false;
   bool is_relayed = false;  // In part, at least.
   bool may_have_saved_rows = false;
-  bool has_busy_shard = false;
+  size_t idle_response_count = 0;
+  size_t busy_response_count = 0;
   TimePoint confirmation_time = TimePoint::min();
   TimePoint start_time;  // Precedes the first attempt.
   proto::CommitCohort cohort;
@@ -163,7 +164,10 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t>
     }
   }
   co_await batch.senders.WaitForAll();
-  idle_end_time_ = batch.has_busy_shard ? TimePoint::min() : clock.GetTime() + kRecentWriteAge;
+  // The majority decides, because a writer that has stalled counts its backlog as a high rate.
+  idle_end_time_ = batch.idle_response_count > batch.busy_response_count
+                       ? clock.GetTime() + kRecentWriteAge
+                       : TimePoint::min();
   if (batch.confirmation_time != TimePoint::min())
     batch.result.last_confirmation_time = batch.confirmation_time;
   std::ranges::sort(batch.result.unsaved_indexes);

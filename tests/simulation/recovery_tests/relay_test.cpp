@@ -43,6 +43,18 @@ TEST_F(RelayTest, IdleClusterBypassesTheRelayUntilItsLoadRises) {
   FinishLoad();
 }
 
+TEST_F(RelayTest, OneBusyWriterDoesNotEndTheBypass) {
+  load_shard_count_ = 1;
+  StartLoad();
+  request_counts_.clear();
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_EQ(world_.RunTask(WriteRows(GetReplica(2, 1), MakeRows(8))).inserted_count, 8);
+    world_.RunFor(200ms);
+  }
+  EXPECT_EQ(request_counts_[kRelayWriteMethod.id], 1);
+  FinishLoad();
+}
+
 TEST_F(RelayTest, BatchesOfOneRequestKeepTheirCountsAndTheOrderOfTheirTies) {
   const std::string shipment_id(SplitRows(MakeRows(1)).front().GetShipmentId());
   const auto make_ties = [&](int round, std::initializer_list<std::string_view> statuses) {
@@ -278,6 +290,25 @@ INSTANTIATE_TEST_SUITE_P(Faults, FailedRelayTest,
                                               std::get<1>(info.param) ? "DuringASplit" : "");
                          });
 
+// As in a rolling upgrade, each successor is restarted right after it has taken over.
+TEST_F(RelayTest, RollingRestartOfTheRelaysCostsAQuarterSecondAndNoCount) {
+  StartLoad();
+  for (const int replica_index : {2, 1, 0}) {
+    Server& node = GetReplica(0, replica_index);
+    std::optional<bool> has_stopped;
+    TaskScope stop;
+    stop.Spawn(World::StoreResult(SimulatedCluster::StopGracefully(node), has_stopped));
+    while (!has_stopped) ASSERT_LE(MeasureLatencies(100ms).longest_wait / 1ms, 250);
+    EXPECT_TRUE(*has_stopped);
+    node.process.Crash();
+    EXPECT_LE(MeasureLatencies(300ms).longest_wait / 1ms, 250);
+    cluster_.StartServer(node);
+    EXPECT_LE(MeasureLatencies(1500ms).longest_wait / 1ms, 250);
+    ASSERT_THAT(cluster_.ListUnreadyNodes(), testing::IsEmpty());
+  }
+  FinishLoad();
+}
+
 using SlownessKind = std::pair<std::string_view, MachineSlowness>;
 constexpr auto kSlownessKinds = std::to_array<SlownessKind>({
     {"Delay20ms", {.send_delay = 20ms}},
@@ -300,6 +331,17 @@ TEST_P(SlowRelayTest, IsReplaced) {
   EXPECT_LE(slow.p50 / 1us, steady.p50 * 5 / 4 / 1us);
   EXPECT_LE(slow.p99 / 1us, steady.p99 * 3 / 2 / 1us);
   FinishLoad();
+}
+
+TEST_P(SlowRelayTest, CostsHalfASecondAndNoCountDuringASplit) {
+  StartLoad();
+  TaskScope split;
+  split.Spawn(SplitFirstShard());
+  GetRelay().process.SetSlowness(GetParam().second);
+  EXPECT_LE(MeasureLatencies(3s).longest_wait / 1ms, 500);
+  FinishLoad();
+  EXPECT_EQ(GetNodeRouter(*GetGateway(0).node).GetTopology()->GetMessage().shards_size(),
+            kShardCount + 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Kinds, SlowRelayTest, testing::ValuesIn(kSlownessKinds),
