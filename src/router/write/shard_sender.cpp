@@ -27,8 +27,12 @@ Task<StatusOr<proto::WriteResponse>> ShardSender::SendRequest(HashRange hash_ran
     const SharedTopology topology = topology_.GetTopology();
     CO_ASSIGN_OR_RETURN(const proto::Shard* const shard, FindShardForRange(*topology, hash_range));
     const RecipientList replicas = OrderReplicas(*topology, *shard, attempts.suspect_node_id);
-    bool was_misrouted = false;
     for (const Recipient recipient : replicas) {
+      // It would only repeat that refusal, and later than the new topology arrives.
+      if (recipient.node_id == attempts.suspect_node_id && IsMisrouted(last_error)) {
+        attempts.suspect_node_id = 0;
+        continue;
+      }
       const TimePoint send_time = clock.GetTime();
       if (send_time >= progress.deadline) {
         co_return MakeError(StatusCode::kDeadlineExceeded,
@@ -53,9 +57,10 @@ Task<StatusOr<proto::WriteResponse>> ShardSender::SendRequest(HashRange hash_ran
       if (IsWriterOverloaded(last_error)) co_return MakeShardError(shard->id(), last_error);
       if (clock.GetTime() - progress.last_progress_time > kCallTimeout + kRetryWindow) break;
       if (!IsMisrouted(last_error)) continue;
-      was_misrouted = true;
       topology_.RequestRefresh(*topology);
       if (co_await topology_.WaitForChange(*topology, clock.GetTime() + kTopologyTimeout)) break;
+      // A relay that lacks the new topology may have a slow link, which each attempt crosses twice.
+      if (progress.has_other_route) co_return MakeShardError(shard->id(), last_error);
     }
     const bool is_cut_off = !HasReachableRecipient(replicas, rpc_);
     if (is_cut_off) topology_.RequestRefresh(*topology);
@@ -65,8 +70,7 @@ Task<StatusOr<proto::WriteResponse>> ShardSender::SendRequest(HashRange hash_ran
     const bool has_new_route = IsMisrouted(last_error) && topology_.GetTopology() != topology;
     const Duration retry_window = has_new_route ? kCallTimeout + kRetryWindow : kRetryWindow;
     if (progress.has_failed || retry_time - progress.last_progress_time > retry_window ||
-        (progress.has_other_route &&
-         (is_cut_off || (was_misrouted && topology_.GetTopology() == topology)))) {
+        (progress.has_other_route && is_cut_off)) {
       co_return MakeShardError(shard->id(), last_error);
     }
     co_await topology_.WaitForChange(*topology, retry_time);
