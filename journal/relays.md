@@ -42,7 +42,7 @@ relay is a lost message.
   than its predecessor.
 - **A relay without coordinators** kept the topology from before a split, and retried for 800 ms. It now returns misrouted rows at once.
 - **A relay at 20 Mbit/s during a split** cost up to 790 ms. The relay tried every replica of the replaced shard over its slow link, and the gateway's resend tried
-  the relay as the third replica. Both now stop at the first refusal, which took the default seed from 643 to 585 and then 356 ms. **Four seeds of 48 still take 539 to 790 ms.** In the one that I traced,
+  the relay as the third replica. The relay now stops at the first refusal, and the gateway then skips it, which took the default seed from 643 to 585 and then 356 ms. **Four seeds of 48 still take 539 to 790 ms.** In the one that I traced,
   the relayed call succeeded after 614 ms. Presumably the earlier slow calls had raised the estimate from which the empty call takes its timeout.
 - **A row within a lost part** failed its tick's whole request, which the relay then retried for 800 ms. The writer now refuses such a
   request at once, as a request error. The gateways write directly, and only the batch with that row waits.

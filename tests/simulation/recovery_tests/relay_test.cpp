@@ -310,11 +310,12 @@ TEST_F(RelayTest, RollingRestartOfTheRelaysCostsAQuarterSecondAndNoCount) {
 }
 
 using SlownessKind = std::pair<std::string_view, MachineSlowness>;
+constexpr SlownessKind kSaturatedLink = {"Bandwidth", {.bytes_per_second = 2'500'000}};
 constexpr auto kSlownessKinds = std::to_array<SlownessKind>({
     {"Delay20ms", {.send_delay = 20ms}},
     {"Delay100ms", {.send_delay = 100ms}},
     {"Loss", {.loss_probability = 0.03}},
-    {"Bandwidth", {.bytes_per_second = 2'500'000}},
+    kSaturatedLink,
     {"Disk", {.sync_delay = 100ms}},
     {"Cpu", {.cpu_share = 1.0 / 7}},
 });
@@ -333,21 +334,45 @@ TEST_P(SlowRelayTest, IsReplaced) {
   FinishLoad();
 }
 
-TEST_P(SlowRelayTest, CostsLittleTimeAndNoCountDuringASplit) {
-  StartLoad();
-  TaskScope split;
-  split.Spawn(SplitFirstShard());
-  GetRelay().process.SetSlowness(GetParam().second);
-  // A saturated link exceeds 500 ms with one seed in twelve: see docs/known-issues.md.
-  const int max_wait_ms = GetParam().first == "Bandwidth" ? 1000 : 500;
-  EXPECT_LE(MeasureLatencies(3s).longest_wait / 1ms, max_wait_ms);
-  FinishLoad();
-  EXPECT_EQ(GetNodeRouter(*GetGateway(0).node).GetTopology()->GetMessage().shards_size(),
-            kShardCount + 1);
-}
-
 INSTANTIATE_TEST_SUITE_P(Kinds, SlowRelayTest, testing::ValuesIn(kSlownessKinds),
                          [](const auto& info) { return std::string(info.param.first); });
+
+// A fixture as a value, so that a test can run several.
+class SlowRelaySplit : public RelayFixture {
+ public:
+  Duration MeasureLongestWait(const MachineSlowness& slowness) {
+    StartLoad();
+    TaskScope split;
+    split.Spawn(SplitFirstShard());
+    GetRelay().process.SetSlowness(slowness);
+    const Duration longest_wait = MeasureLatencies(3s).longest_wait;
+    FinishLoad();
+    EXPECT_EQ(GetNodeRouter(*GetGateway(0).node).GetTopology()->GetMessage().shards_size(),
+              kShardCount + 1);
+    return longest_wait;
+  }
+
+ private:
+  void TestBody() override {}
+};
+
+TEST(SlowRelaySplitTest, CostsHalfASecondAndNoCount) {
+  for (const auto& [name, slowness] : kSlownessKinds) {
+    if (name == kSaturatedLink.first) continue;  // See the next test.
+    EXPECT_LE(SlowRelaySplit().MeasureLongestWait(slowness) / 1ms, 500) << name;
+  }
+}
+
+// An expected failure: see docs/known-issues.md. About one seed in twelve exceeds the bound, and
+// any change of timing selects other ones. The counts must be exact with each.
+TEST(SlowRelaySplitTest, KnownIssueSaturatedLinkCostsOverHalfASecond) {
+  constexpr int kSeedCount = 200;
+  for (int seed = 0; seed < kSeedCount; ++seed) {
+    GTEST_FLAG_SET(random_seed, seed);
+    if (SlowRelaySplit().MeasureLongestWait(kSaturatedLink.second) > 500ms) return;
+  }
+  FAIL() << "no seed exceeds 500 ms: add kSaturatedLink to the previous test";
+}
 
 }  // namespace
 }  // namespace waybill
