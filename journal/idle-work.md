@@ -52,11 +52,12 @@ A later first probe with a shorter timeout was rejected on paper, since a starve
 
 ## Sockets
 
-An idle node has about nine sockets, but for a minute after the start of a cluster it had 81 at 32 x 3 and all 389 at 64 x 3. A sync that was
+An idle node has eleven sockets, but for a minute after the start of a cluster it had 81 at 32 x 3 and all 389 at 64 x 3. A sync that was
 400 ms late made it check up to twelve shards for isolation, and one more shard's topology at each tick. Before its first sync it
 also polled all nodes for revoked keys. The same calls added to every overload of the coordinators. Now the checks wait until a coordinator has
 failed or is unreachable, and a starting node polls only after a failure. In the simulator, with a log that answers in 240 ms, 21 nodes made 2,193
-and 48 such calls in seven seconds, and now make none. With TLS a node still connects to all others, because the first lookups would
+and 48 such calls in seven seconds, and now make none. Five seconds after a start, one run each on a busy machine, a node now had 11 sockets at 12 and 32
+shards, and 54 on average (at most 112) at 64; it sent 15 messages a second at all three sizes. I did not trace the 54, and 96 shards did not finish there. With TLS a node still connects to all others, because the first lookups would
 otherwise wait for the handshakes (`tls.md`).
 
 ## Failures and options

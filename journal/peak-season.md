@@ -63,3 +63,21 @@ a relay that has failed a call already yields for a minute, and a simulated one 
 
 Rejected on paper: resuming an etcd member without the transfer, and repeating the start with one after a panic. An old copy with an uncommitted
 tail could then commit that tail, if it reaches the index that the leader remembers.
+
+## Not yet measured
+
+The changed limit has not run at 24 x 3 on a quiet machine; only the fixed limit above has. Before it, the live p99 at the peak was 215 to 244 ms
+even with the fixed limit, in runs of 21 s, of which the return is a twentieth. With all three racks the machine was close to saturation
+(19 to 20 cores in the nodes, and a p50 that drifted from 22 to 50 ms), so the p99 within twice the standard load's needs fewer cores for the same load.
+
+At 48 x 3 under the standard load, one quiet run each, the longest waits in ms were:
+
+| the appender's rack | at the fault | at the return |
+|---|---|---|
+| killed, 3a610706 (the host took three cores) | 319 | 498 |
+| paused, 3a610706 | 328 | 434 |
+| paused, release 3 | 328 | 537 |
+
+At the peak, a kill took 221 to 303 ms in twelve runs, against 272 in release 3's one. etcd's election, at 100 to 200 ms, explains that spread, so the
+268 against 217 ms of `rack-restart.md` is no established regression. Maintenance at the full load has no quiet run. In the simulator, with relays, a
+rolling restart and a split stay within 250 ms (`DisruptionTest`).
