@@ -80,4 +80,4 @@ At 48 x 3 under the standard load, one quiet run each, the longest waits in ms w
 
 At the peak, a kill took 221 to 303 ms in eleven runs of all variants, against 272 in release 3's one. etcd's election, at 100 to 200 ms, explains that spread, so the
 268 against 217 ms of `rack-restart.md` is no established regression. Maintenance at the full load has no quiet run. In the simulator, with relays, a
-rolling restart and a split stay within 250 ms (`DisruptionTest`).
+rolling restart and a split stay within 250 ms (`RelayTest`, `DisruptionTest`).

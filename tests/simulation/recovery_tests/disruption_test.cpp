@@ -27,25 +27,6 @@ TEST_F(DisruptionTest, OnlyFailedCoordinatorsMakeNodesCheckEachOther) {
   EXPECT_GT(CountOutageChecks(), 0);
 }
 
-TEST_F(DisruptionTest, RollingRestartOfAShardWithARelayDelaysNoBatch) {
-  StartLoad();
-  for (int index = 0; index < 3; ++index) {
-    Server& node = GetReplica(0, index);
-    node.is_held_down = true;
-    std::optional<bool> has_stopped;
-    TaskScope stop;
-    stop.Spawn(World::StoreResult(SimulatedCluster::StopGracefully(node), has_stopped));
-    EXPECT_LE(MeasureLatencies(1s).longest_wait / 1ms, kMaxMaintenanceWaitMs) << index;
-    ASSERT_EQ(has_stopped, true);
-    node.process.Crash();
-    node.is_held_down = false;
-    cluster_.StartServer(node);
-    EXPECT_LE(MeasureLatencies(1500ms).longest_wait / 1ms, kMaxMaintenanceWaitMs) << index;
-    ASSERT_TRUE(cluster_.ListUnreadyNodes().empty());
-  }
-  FinishLoad();
-}
-
 TEST_F(DisruptionTest, SplitOfAShardWithARelayDelaysNoBatch) {
   StartLoad();
   TaskScope split;
