@@ -11,8 +11,8 @@ namespace {
 
 // A request takes about as much CPU time as this many bytes of events.
 constexpr size_t kRequestCost = 8 * kKiB;
-// About ten times the CPU time of a refusal.
-constexpr Duration kRefusalInterval = 1ms;
+// A refusal takes up to 200 us of CPU time, and a lower value costs goodput (journal/admission.md).
+constexpr Duration kRefusalInterval = 4ms;
 constexpr size_t kCompressionRatio = 8;
 
 uint64_t ComputeFlowId(const ServerRequest& request, RequestAdmission::ConnectionState connection,

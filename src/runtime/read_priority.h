@@ -30,7 +30,8 @@ class ReadPriority {
 
   void AddUrgentJobs(int job_count) {
     const std::lock_guard lock(mutex_);
-    if ((urgent_job_count_ += job_count) > 0) return;
+    urgent_job_count_ += job_count;
+    if (urgent_job_count_ > 0) return;
     for (LaneReads& lane : lanes_) lane.may_read.notify_all();
   }
   // Applies to the calling thread, which must end before this object does.
