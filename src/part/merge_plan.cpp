@@ -43,10 +43,7 @@ StatusOr<MergePlan::InputEstimate> MergePlan::EstimateInput(const VisiblePart& i
   if (estimate.row_count == 0) return estimate;
 
   estimate.bytes_per_row = double(info.byte_count) / double(info.row_count);
-  absl::btree_map<int64_t, uint64_t> week_row_counts;
-  for (const DayCount& day : (*footer)->days)
-    week_row_counts[GetWeekStart(day.day)] += day.row_count;
-  for (const auto& [day, row_count] : week_row_counts) estimate.days.push_back({day, row_count});
+  estimate.days = (*footer)->days;
   const double visible_fraction = double(estimate.row_count) / double(info.row_count);
   for (DayCount& day : estimate.days) {
     day.row_count = std::llround(double(day.row_count) * visible_fraction);
@@ -66,7 +63,7 @@ void MergePlan::SelectDays(uint64_t min_day_row_count) {
   KeepLargestDays(days, kMaxSeparatedDays);
   for (const DayCount& day : days) separated_days_.push_back(day.day);
   // A replica loads every part with erasures, and such a part never expires as a whole.
-  constexpr int64_t kErasureDay = GetWeekStart(GetDay(kErasureTime));
+  constexpr int64_t kErasureDay = GetDay(kErasureTime);
   if (has_erasure_rows_ && std::ranges::count(separated_days_, kErasureDay) == 0) {
     separated_days_.push_back(kErasureDay);
   }

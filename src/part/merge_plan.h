@@ -5,7 +5,6 @@
 
 #include "part/part_encoding.h"
 #include "part/part_merger.h"
-#include "part/week.h"
 
 namespace waybill {
 
@@ -23,8 +22,7 @@ class MergePlan {
 
   size_t GetGroupCount() const { return separated_days_.size() + 1; }
   size_t FindGroup(int64_t time_us) const {
-    return std::ranges::find(separated_days_, GetWeekStart(GetDay(time_us))) -
-           separated_days_.begin();
+    return std::ranges::find(separated_days_, GetDay(time_us)) - separated_days_.begin();
   }
 
   // Returns the coarsest aligned cell around hash, cut to the hull of the inputs' visible ranges,

@@ -15,7 +15,7 @@ constexpr char kDirectoryName[] = "shipments";
 
 IndexSchedule MakeDirectorySchedule(const IndexOptions& options) {
   return {.max_part_age = options.directory_part_age,
-          .min_part_count = SIZE_MAX,
+          .min_part_count = options.min_directory_part_count,
           .max_batch_row_count = 32'000'000};
 }
 

@@ -4,7 +4,6 @@
 
 #include "manifest/lookup_slices.h"
 #include "part/part_probe.h"
-#include "part/week.h"
 
 namespace waybill {
 namespace {
@@ -210,9 +209,9 @@ class SearchIndex::RowSearch {
   void SearchMergedParts() {
     SearchDay(kMixedDays, keys_);
     for (auto keys = keys_; !keys.empty();) {
-      const int64_t day = GetWeekStart(GetDay(keys.front().time_us));
+      const int64_t day = GetDay(keys.front().time_us);
       const auto day_end = std::ranges::partition_point(
-          keys, [day](const RowKey& key) { return GetWeekStart(GetDay(key.time_us)) == day; });
+          keys, [day](const RowKey& key) { return GetDay(key.time_us) == day; });
       SearchDay(day, {keys.begin(), day_end});
       keys = {day_end, keys.end()};
     }
@@ -268,8 +267,8 @@ SearchIndex::FilterCopy SearchIndex::FilterCopy::AppendFilter(BloomFilter filter
 }
 
 int64_t SearchIndex::GetDayKey(const ManifestEntry& entry) {
-  const int64_t day = GetWeekStart(GetDay(entry.part.time_range.first));
-  return day == GetWeekStart(GetDay(entry.part.time_range.last)) ? day : kMixedDays;
+  const int64_t day = GetDay(entry.part.time_range.first);
+  return day == GetDay(entry.part.time_range.last) ? day : kMixedDays;
 }
 
 void SearchIndex::AddPart(const LivePart& part) {
