@@ -407,13 +407,15 @@ def parse_arguments() -> argparse.Namespace:
     parser = create_parser(__doc__, shard_count=1, duration_seconds=20, preload_seconds=0)
     add_flag = parser.add_argument
     add_flag("--days", type=int, default=100, help="of generated events")
-    add_flag("--rows-per-day", type=int, default=6_000_000, help="of about 35 bytes each")
+    add_flag("--rows-per-day", type=int, default=5_800_000, help="of about 35 bytes each")
     add_flag("--iops", type=int, default=3000, help="of each node")
     add_flag("--cache-percent", type=float, default=1.3, help="of the data, as a node's memory")
     add_flag("--process-mb", type=int, default=150, help="added to a node's memory")
-    add_flag("--indexes", action=argparse.BooleanOptionalAction, default=True, help="needs 4")
+    add_flag(
+        "--indexes", action=argparse.BooleanOptionalAction, default=True, help="release 3 has none"
+    )
     add_flag("--phases", nargs="+", choices=PHASES, default=PHASES, help="what to measure")
-    add_flag("--runs", type=int, default=3, help="of the phases before the seed")
+    add_flag("--runs", type=int, default=3, help="of each phase but the seed and the backups")
     add_flag("--seed-seconds", type=int, default=120, help="after which the seed is cancelled")
     add_flag("--restore-seconds", type=int, default=300, help="after which it is cancelled")
     add_flag("--backup-dir", type=Path, default=Path("/var/tmp"), help="parent of the backup")
@@ -436,9 +438,11 @@ def run_scenario() -> None:
                     if phase in arguments.phases:
                         getattr(replica, f"measure_{phase}")()
                 check_answer(replica.apis[0].count_events(), replica.row_count)
-                if "restore" in arguments.phases:
-                    replica.measure_backups(backup_directory)
-        if "restore" in arguments.phases:
+            if "restore" not in arguments.phases:
+                return
+            # Without the limits, which would count a backup in a tmpfs as the node's memory.
+            replica.measure_backups(backup_directory)
+        for _ in range(arguments.runs):
             measure_restore(arguments, backup_directory, replica)
 
 

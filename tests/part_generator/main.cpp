@@ -27,7 +27,8 @@ using Json = nlohmann::json;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kRequestTimeout = 60s;
 constexpr size_t kMaxPartCount = 100'000;
-constexpr uint64_t kHistorySampleCount = 12'000;
+// The blocks of the sampled shipments must far exceed a cache of 1.3% of the data.
+constexpr uint64_t kRowsPerSample = 5000;
 
 // Later days can have the late events of `waybill bench`.
 constexpr int64_t kMinLargeDayAge = 5;
@@ -216,7 +217,8 @@ class HistoryLoader {
         co_return absl::FailedPreconditionError("--history needs a cluster of one shard");
       }
       generations = StartHistoryDays(plan, sender, history);
-      for (const std::string& timeline : SampleTimelines(history, kHistorySampleCount)) {
+      const uint64_t sample_count = history.day_count * history.rows_per_day / kRowsPerSample;
+      for (const std::string& timeline : SampleTimelines(history, sample_count)) {
         timelines.push_back(Json::parse(timeline));
       }
     }
