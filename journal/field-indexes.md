@@ -37,5 +37,40 @@ its own value. A value that a shipment's 25 events share was not measured.
 | a value without a match | 2.0 disk reads |
 | a value with one match | 50 disk reads and 2.7 MB |
 
-The match is costly, probably because a column scan does not use the directory's addresses: it reads the footer, the
-lists and the dictionary of each part that holds the shipment, past the cache.
+The match was costly because a column scan did not use the directory's addresses: it read the footer, the lists and the
+dictionary of each part that holds the shipment, past the cache. It now reads only the addressed blocks, and starts those reads
+together. On 20 million events, one run each, an order's query went from 13.5 to 6.2 reads and from 380 to 143 kB.
+
+## An order number on 20 GB
+
+[The large replica](large-replica.md) has one order number for each shipment of 12 events. Three runs:
+
+| quantity | measured | target |
+|---|---|---|
+| size | 1.49 bytes for each event, or 4.2% | 10% |
+| a value without a match | 3.9, 1.05 and 1.05 reads; the first run overlapped the build's last merge of runs, to judge by its 907 kB | 3 |
+| a value with a match | 7.5, 6.0 and 6.6 reads, for 7.2 days | |
+| p99 | 3 to 13 ms | 100 ms |
+
+A value that differs in each event cannot reach 10%, which is 2.6 bytes: naming one of 90 million blocks takes 3.3. By
+calculation, 48-bit shipment hashes and days relative to the page would bring its 17 bytes down to 9. That was not built.
+
+## The cost of staying current
+
+With shipments that live a week, nearly every row of a batch is a new posting, and only the oldest runs remove the repeats. So
+the merges of runs dominate, which no short run shows. A model of the merge rule, for 100 days of batches of 200,000 rows:
+
+| runs that a probe reads from the disk | runs in memory | bytes written for each event |
+|---|---|---|
+| 3 | none | 666 |
+| 4; any number | none | 426; 365 |
+| **3** | up to 16, **64** and 256 MB | 374, **289** and 244 |
+
+A run of up to 1/1,024 of the oldest one, 60 MB there, now stays in memory. That still is 17 rewrites, so at full size one index
+probably costs a quarter of the cluster's cores, and not a tenth. Fewer rewrites need more runs on the disk, each with a filter
+in memory. A shipment that lives for minutes has one posting, and costs a twenty-fifth of this.
+
+During a build, a run is merged once the later ones have cost eight times its size, and not once. In the model, 200 batches are
+then rewritten 2.6 instead of 6.5 times, and 27,000 batches 7 instead of 22 times. The pace of a merge now follows its postings:
+by bytes, those of a field were charged eight times as much as the directory's. A shipment's adjacent rows with equal extra
+fields are parsed once. These three were not timed by themselves.

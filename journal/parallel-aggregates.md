@@ -33,4 +33,8 @@ Ten million events in one shard, cached, on a machine at a load average of 60. B
 The threads gave the factor of 3.2, and the one round, which only a unit test has timed, gives another 3. A page still has one
 thread for each shard.
 
-A day that is not cached is bound by the disk: it reads whole blocks, 22 GB for a shard.
+A day that is not cached is bound by the disk: it reads whole blocks, 22 GB for a shard. In reads of 256 KiB, with a failed
+attempt at the page cache before each and a read for each block list, 3,000 IOPS would not suffice. After its first miss, a scan now
+stays past the cache, and reads a section together with its block list. On [the large replica](large-replica.md), extrapolated to a
+full day, that takes 42,000 reads and 12 to 15 s at 3,000 IOPS, and 10 to 13 s without the limit, in nine queries each. The old code
+was not measured at that size. A scan below 1 GiB, which reads through the cache, takes 320,000 to 340,000 reads for as many rows.
