@@ -36,8 +36,21 @@ steady one, and the target is twice**. The cause is not established. The recipie
 etcd sync, and builds two indexes from it; the cgroup also releases its reads only every 100 ms. `--iops` and `--no-indexes` would
 tell these apart.
 
+## 400 days
+
+Only with 12 million events in 400 parts, on a busy machine, where 137 MB of memory soon held the sample. In the first of three runs, an
+old shipment took 3.9 reads for 7.4 days, an unknown one 0.07, an order 4.0 and an unknown order 1.3. The directory had 0.98 bytes an
+event. That shows no read for each day, but is no test of a cache of 1.3%.
+
 ## What failed
 
 The backup went to a tmpfs, whose pages count as the writing node's memory, and that node stopped answering. The script now lifts the
 limits first. So no backup or restore of this size has been measured. With 0.7 GB on a busy machine, in one run, a backup took
 2.5 s, a second one copied nothing and reread 10 MB, and a restore attached 3.9 million events a second.
+
+With release 3 and 350 MB of data, a node did not become ready within the script's limits of 155 MB before the run was stopped. The cause
+was not examined. Its figures are from one run with an eviction thread instead, on 43 million events: 280, 200 and 140 reads for an old, a recent and an unknown
+shipment, and 57 of 625 lookups a second at 3,000 IOPS, with an ack p99 of over 3 s.
+
+The cores of an index under the standard load could not be told from the noise: the nodes of one shard took 17 and 19 CPU seconds
+without one, and 19 and 30 with one, of which their background threads took 0.4 to 1.2.

@@ -32,6 +32,10 @@ Bytes for an event after all merges, from `part_lifecycle` with three million ev
 So the stamps had cost 3.4 to 4.6 bytes. They now cost nothing unless the lag varies, because the first curve saves what
 the second takes. Real feeds may lag more, and a full-size day was not measured. The curves take about 3% of a merge's time.
 
+At the event rate and with the 2,083 live shipments of one of 48 shards, format 3 takes 22.57 bytes and format 2 takes 22.95. The
+shipment directory adds about 0.2 by calculation, since such a shipment is in one part. It adds 0.5 to 1.0 if shipments live a week.
+The last two rows above are then over 26, and nothing was tried for that.
+
 ## The CPU time of encoding
 
 At 700,000 events a second, 4 x 3 took 7.05 CPU seconds for a million events on a busy machine: 1.56 in etcd and the
