@@ -312,7 +312,7 @@ Task<StatusOr<std::shared_ptr<EtcdClient::Member>>> EtcdClient::CallMembers(
   TimePoint now = clock.GetTime();
   const Duration time_limit = timeout.GetTimeout(now);
   // Each copy costs etcd as much as the first, and shares a starved host with it.
-  const Duration hedge_delay = clock.IsStarved() && !getenv("WB_HEDGE") ? time_limit / 2 : timeout.GetHedgeDelay(now);
+  const Duration hedge_delay = clock.IsStarved() ? time_limit / 2 : timeout.GetHedgeDelay(now);
   const TimePoint deadline = now + time_limit;
   TimePoint next_attempt_time = now;
   size_t attempt_count = 0;

@@ -11,9 +11,8 @@ namespace {
 
 // A request takes about as much CPU time as this many bytes of events.
 constexpr size_t kRequestCost = 8 * kKiB;
-// About ten times the CPU time of a refusal.
-const Duration kRefusalInterval = (getenv("WB_REFUSAL") ? atoi(getenv("WB_REFUSAL")) : 1000) * 1us;
-const Duration kRefusalCap = (getenv("WB_CAP") ? atoi(getenv("WB_CAP")) : 1000) * 1ms;
+// A refusal takes up to 200 us of CPU time, and a lower value costs goodput (journal/admission.md).
+constexpr Duration kRefusalInterval = 4ms;
 constexpr size_t kCompressionRatio = 8;
 
 uint64_t ComputeFlowId(const ServerRequest& request, RequestAdmission::ConnectionState connection,
@@ -103,7 +102,7 @@ Task<> RequestAdmission::DelayRefusal(TimePoint arrival_time) {
   const Duration delay =
       delayed_refusal_count_++ * (kRefusalInterval + clock_.GetSchedulingDelay());
   const absl::Cleanup end_delay = [this] { --delayed_refusal_count_; };
-  co_await SleepUntil(clock_, arrival_time + std::min(delay, kRefusalCap));
+  co_await SleepUntil(clock_, arrival_time + std::min(delay, kMaxDelay));
 }
 
 }  // namespace waybill

@@ -7,8 +7,7 @@
 namespace waybill {
 namespace {
 
-const Duration kMinTargetLatency =
-    (getenv("WB_TARGET") ? atoi(getenv("WB_TARGET")) : 100) * 1ms;
+constexpr Duration kMinTargetLatency = 100ms;
 constexpr Duration kMaxTargetLatency = 750ms;
 constexpr Duration kBaseInterval = 2s;
 
@@ -49,7 +48,7 @@ void WriteLimit::RecordLatency(Duration latency, bool has_waiters, int64_t wall_
   }
   // Commits grow with their queue, so a failover's or a restart's delay ends sooner without a lower
   // limit. See journal/peak-season.md.
-  is_transient_ = !getenv("WB_NO_GRACE") && is_late && latency < kMaxTargetLatency / 2 &&
+  is_transient_ = is_late && latency < kMaxTargetLatency / 2 &&
                   std::abs(wall_time_us - *congestion_start_us_) < kBaseInterval / 1us;
 }
 

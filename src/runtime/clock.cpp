@@ -1,15 +1,12 @@
 #include "runtime/clock.h"
 
 #include <algorithm>
-#include <cstdlib>
 #include <utility>
 
 namespace waybill {
 
-const Duration kStretch = (getenv("WB_STRETCH") ? atoi(getenv("WB_STRETCH")) : 4) * 1s;
-
 Duration Clock::GetCheckInterval(Duration normal_interval) const {
-  return IsStarved() ? std::max<Duration>(normal_interval, kStretch) : normal_interval;
+  return IsStarved() ? std::max<Duration>(normal_interval, 4s) : normal_interval;
 }
 
 // A sample weighs the time that it covers. The two limits keep one below kStarvationDelay.

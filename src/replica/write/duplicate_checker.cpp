@@ -79,7 +79,7 @@ Task<Status> DuplicateChecker::CheckBatch(std::shared_ptr<RowBatch> batch,
       const auto job = std::make_shared<Job>();
       job->ticket = std::move(ticket);
       // Lookups yield to a few reads, but not to many. A backlog also yields CPU time to commits.
-      const Lane costly_lane = is_live || getenv("WB_NO_NICE") ? Lane::kRead : Lane::kBackground;
+      const Lane costly_lane = is_live ? Lane::kRead : Lane::kBackground;
       tasks_.Spawn(
           RunJob(is_cheap ? Lane::kDuplicateCheck : costly_lane, job, batch, std::move(parts)));
       CO_RETURN_IF_ERROR(co_await job->result.TakeValue());
