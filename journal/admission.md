@@ -96,15 +96,87 @@ In the one collapse whose limits I sampled, the gateways were at one batch each.
 commit waits for a round of the scheduler. The pause now starts at 10 ms, since at 1 ms it did not help beside a flood of
 lookups. A quarter of the profile was the stopping and continuing of threads, and nodes still gave up roles.
 
+## Second measurement, and the remaining misses
+
+An idle machine, release 3 against this code, three alternating runs with 12 s of overload. Six pinned clusters ran at once.
+The variants are the switches of the commit "Add experimental switches for overload policies", which the next one reverts;
+each ran three times, beside the default. That default spaced refusals by 1 ms. The light producer's figures are the mean of
+its one-second medians, and its longest wait, from the second second on.
+
+| case | release 3 | now |
+|---|---|---|
+| 2 x 3 on two CPUs, 900,000 events/s offered: thousand events/s, of the control's | 137 of 212; 140 of 246; 121 of 172 | 363 of 278; **220 of 269**; 268 of 284 |
+| the light producer, ms | 1,245 to 1,514; 7,471 to 8,781 | 157 to 198; **495 to 1,310** |
+| a refusal's p50, and its longest, ms | 8 to 27; 437 to 578 | **307 to 409; 1,107 to 1,144** |
+| 2,400,000 offered: thousand events/s | 89 to 111 | 296 to 305 |
+| three times the peak in lookups: share of the peak | 0.94 to 1.11 | **0.83, 0.94, 0.88** |
+| the ack p50 meanwhile, and before, ms | 352 to 409; 9 to 10 | **35 to 36; 6** |
+| 4 x 3 with a quarter of three CPUs: thousand events/s, of the control's | 12 of 26; 6 of 24; 1 of 17 | 46 of 39; 47 of 35; 43 of 30 |
+| seconds until normal, any case | 0 to 3 | 0 to 2 |
+| an hour-old backlog, as a share of the peak: new; half stored | 0.49 to 0.59; 0.23 to 0.25 | **0.65 to 0.72; 0.35 to 0.38** |
+| the live ack p50 beside a half stored backlog; a stored one, ms | 18 to 19; 10 to 14 | 20 to 26; **46 to 49** |
+| a producer at 65% of the peak: seconds behind after a burst, and 50 s later (1 is the method's offset) | 9.4 to 9.8; 1.0 | 8.2 to 8.5; 0.8, 2.4, 1.1 |
+
+### Refusals
+
+The flooding driver reconnects after each 429 and has no `User-Agent`, so nothing tells it from the probe. Its clients number
+the refusals' rate times their latency. A refusal's delay now counts from its arrival, which halved the longest, from 1.9 s.
+
+| refusals | thousand events/s | a refusal's p50, ms | the light producer's p50, ms |
+|---|---|---|---|
+| 1 ms apart | 363, 220, 268 | 307 to 409 | 157 to 198 |
+| and delayed by at most 80 ms | 179, 243, 248 | 87 to 91 | 135 to 160 |
+| **4 ms apart** | 362, 375, 340 | 469 to 611 | 130 to 142 |
+
+Quick refusals cost a third of the goodput, and still miss the p99: in two runs a batch was refused after 0.9 s in the queue.
+The other cases were not repeated with 4 ms.
+
+### The light producer
+
+It shares the commits of the flood, so its latency is the limit's target plus the limit's overshoot. Higher targets were worse
+(above). Without the 2 s in which a delay does not lower the limit, its p50 was 110 to 114 ms, its longest wait 214 to 532, the
+rate 351,000 to 368,000, and no writer called itself slow, against two to four in a run. Those 2 s stay, because a
+[rack's return](peak-season.md) needs them. A rule that serves both is open.
+
+### Lookups
+
+Six busy event loops share two CPUs, and each hop of a commit waits for their time slices: on a busy machine, the sync and
+the coordinator's call each took 9 to 12 ms. Only idle CPU time removes that.
+
+| after each eight lookups | thousand lookups/s | ack p50, ms (6 without the flood) |
+|---|---|---|
+| **nothing, unless the iteration took 10 ms** | 29 to 30 | 35 to 36 |
+| `sched_yield` | 22 to 26 | 22 to 24 |
+| a pause of twice the scheduling delay above 0.5 ms | 11 to 17 | 16 to 20 |
+| a pause of the scheduling delay | 16 to 20 | 16 to 20 |
+
+None reaches twice the latency, and each misses the goodput. A time slice of 0.1 to 20 ms for the loops (`sched_setattr`,
+250 Hz) changed nothing, in single runs on a busy machine. A pause whenever the process is starved, even without waiters,
+refused the light lookups of `WriterRoleTest.ASharedSlowdownMovesNoRole`.
+
+### A backlog beside live writes
+
+I first guessed that the live batches waited in the duplicate check's queue. The commit stages showed 0.4 ms there, and 77 ms
+in the sync and the coordinator's call: the backlog's checks kept the CPUs busy at the normal priority. They now run in the
+background lane. By itself, that lowers the live p50 from 62 to 64 ms to 20 to 26 beside a half stored backlog, and from 68 to 86
+to 46 to 49 beside a stored one. The stored backlog's share of the peak fell from 0.37 to 0.40 to 0.34 to 0.39. Longer time slices
+for those threads gained nothing. The rest is untraced; a guess is the gateway's queue, which a new connection shares with the backlog.
+
+The half stored backlog costs 12 us of CPU time an event, and a new one 6.4 (one run, busy machine). The difference is the
+decoding of blocks that confirms each stored row. [Time buckets](duplicate-check.md) and the lane have not changed that. The
+replay, from 32 Python threads, also used only 1.6 of the two CPUs.
+
 ## Size
 
-The files of the windows, pacers, queues, pools and the duplicate check, with their parts of the router, the writer and the
-HTTP and RPC servers. Lines are rounded, and constants are the named numbers and the rows of the lane table.
+The whole files of the windows, pacers, queues, pools and the duplicate check, and the admission functions of the router, the
+writer and the HTTP and RPC servers. Constants are the named numbers and the rows of the lane table.
 
 | | lines | constants | lanes | queue implementations |
 |---|---|---|---|---|
-| release 3 | 1,150 | 47 | 16 | 5 |
-| now | 1,400 | 32 | 6 | 1 |
+| release 3 | 1,100 | 47 | 16 | 5 |
+| the first design | 1,360 | 32 | 6 | 1 |
+| now | 1,300 | 30 | 6 | 1 |
 
-The goal was less code and half the constants. Fairness, lookup admission and the paused body are new, and the write path's
-nested timeouts remain, now capped by the caller's deadline.
+**The goal of less code and half the constants is missed.** The clock's scheduling delay replaced the refusals' two estimates,
+and a ticket became a `unique_ptr`. What remains above release 3 is what it lacked: fairness between producers, the bypass for
+light ones, lookup admission and the paused body. The write path's nested timeouts remain too, capped by the caller's deadline.

@@ -89,3 +89,35 @@ of the end of the loops; before, they took up to four.
 
 The cost (reasoned, apart from the unit tests): a real failure during starvation, or within 3 s after
 it, is detected in up to 2 s. So is a fourth pause after three short ones with almost no gap.
+
+## Checks that take all of the CPU time
+
+A secured 1 x 3 with a thirteenth of one CPU, 77 ms a second, acknowledged none of eight batches. etcd, its launchers and the
+coordinators used three quarters of that time, for about 50 requests a second, and slower appends made the probes denser.
+Single runs on a busy machine:
+
+| experiment | batches acknowledged |
+|---|---|
+| etcd's heartbeat at 100 ms. I had blamed the heartbeats. | 0 of 8 |
+| The standbys and the launchers stopped | 8 of 8 |
+| Each check is postponed while its own timer is late | 0 of 8: too many timers are punctual by chance |
+
+Now the clock keeps a mean of its timers' delays. Above 10 ms, the checks that no failover waits for run every 4 s, and a call
+to etcd is hedged once instead of eleven times. A coordinator measures at the full rate while another is not starved, so one
+slow host is still found.
+
+On an idle machine, three alternating runs; acknowledged batches of eight, and their p50 in seconds:
+
+| | a seventh of a CPU | a thirteenth |
+|---|---|---|
+| release 3 | 7, 0, 1 | 0, 0, 0 |
+| neither change | 8, 8, 8; 1.2 to 1.8 | |
+| rare checks | 8, 8, 8; 0.1 to 0.2 | |
+| **and fewer hedges** | 8, 8, 8; 0.1 to 0.4 | 8, 8, 8; 1.0 to 4.1 |
+
+The hedges' own gain is not established. At a thirteenth on the busy machine, one run had 2 of 8 with the change, and one had none
+without it. So that share is at the limit, and `test_starved_cluster_acknowledges_a_light_load` remains an expected failure.
+Under the standard load of two shards, with its lookups and their handshakes, a thirteenth still acknowledges nothing.
+Handshakes have no admission control, which is the next thing to try.
+
+The cost: a starved launcher notices failed elections or a forked member, and a starved node a broken link, some seconds later.

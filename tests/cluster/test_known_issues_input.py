@@ -7,7 +7,7 @@ import subprocess
 from harness.known_issues import expect_known_issue, mark_known_issue
 
 
-@mark_known_issue("etcd misses its heartbeats, so nothing commits")
+@mark_known_issue("the periodic work of etcd and the servers leaves too little CPU time")
 def test_starved_cluster_acknowledges_a_light_load(new_cluster):
     cpus = os.sched_getaffinity(0)
     with contextlib.ExitStack() as stack:
