@@ -36,6 +36,17 @@ survive splits and shard merges, so cursors do too.
 - **A waiting request polls.** Replicas keep no state for a consumer. With many idle shards, a notification
   would be cheaper.
 
+## Mirrors
+
+- **A page is one write.** Erasures and `reorder` rows commute with inserts, so the page's order needs no sequence of commits, and a
+  repeat is a batch of duplicates.
+- **An event that both clusters have takes the lower order.** After a failover, producers resend to the second site what the first had
+  not passed on. A page with duplicates therefore compares the stored order versions, and writes `reorder` rows. Two mirrors in
+  opposite directions then converge, and stop, since a duplicate is no change.
+- **A 410 restarts from the oldest change**, without an operator, unless the cursor is another cluster's. The cursor file also names
+  the target, because a new, empty target would silently lack everything before the cursor.
+- **The next page is fetched while the target writes.** Only the saved cursor waits for the acknowledgement.
+
 ## Figures
 
 Four shards took the standard load, 41,700 events a second, for 15 s, on a busy machine (load 90 to 100 on
