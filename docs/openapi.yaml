@@ -939,6 +939,8 @@ paths:
                         id: {$ref: "#/components/schemas/Hex64"}
                         role: {$ref: "#/components/schemas/Role"}
                         name: {type: string}
+                        where: {$ref: "#/components/schemas/KeyConditions"}
+                        fields: {$ref: "#/components/schemas/KeyFields"}
                         creation_time: {$ref: "#/components/schemas/Time"}
                   unconfirmed_nodes: {$ref: "#/components/schemas/UnconfirmedNodes"}
         default: {$ref: "#/components/responses/Error"}
@@ -957,6 +959,8 @@ paths:
               properties:
                 role: {$ref: "#/components/schemas/Role"}
                 name: {type: string, pattern: "^[ -~]{0,64}$"}
+                where: {$ref: "#/components/schemas/KeyConditions"}
+                fields: {$ref: "#/components/schemas/KeyFields"}
                 sha256:
                   type: string
                   pattern: "^[0-9a-fA-F]{64}$"
@@ -973,6 +977,8 @@ paths:
                   id: {$ref: "#/components/schemas/Hex64"}
                   role: {$ref: "#/components/schemas/Role"}
                   name: {type: string}
+                  where: {$ref: "#/components/schemas/KeyConditions"}
+                  fields: {$ref: "#/components/schemas/KeyFields"}
                   creation_time: {$ref: "#/components/schemas/Time"}
                   unconfirmed_nodes: {$ref: "#/components/schemas/UnconfirmedNodes"}
                   key:
@@ -1263,6 +1269,15 @@ components:
       description: |
         `bounded` sees every write acknowledged more than a second earlier, `strong` every write
         acknowledged before the read began, and `stale` some committed state.
+    KeyConditions:
+      type: object
+      description: A read key sees only the events that have one of the values in each field.
+      additionalProperties:
+        oneOf: [{type: string}, {type: array, items: {type: string}}]
+    KeyFields:
+      type: array
+      description: A read key sees only these top-level fields, shipment_id and event_time.
+      items: {type: string}
     UnconfirmedNodes:
       type: array
       items: {type: string}

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "event/input/decompressor.h"
+#include "gateway/auth/key_scope.h"
 #include "gateway/parameters.h"
 #include "http/http_message.h"
 #include "http/request_metrics.h"
@@ -33,6 +34,7 @@ struct EndpointCall {
   std::string_view media_type;
   ContentEncoding content_encoding = ContentEncoding::kIdentity;
   Parameters parameters;
+  KeyScope scope;
 };
 
 using EndpointResult = Task<StatusOr<ServerResponse>>;

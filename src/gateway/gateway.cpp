@@ -132,12 +132,12 @@ std::optional<ServerResponse> Gateway::CheckAccess(const ServerRequest& request,
   const auto find_key = [&] { return FindRequestKey(request, router_.GetLastKnownTopology()); };
   // A client without a key must not occupy the budget for request bodies.
   if (has_body && role == proto::KEY_ROLE_NONE) {
-    const proto::ApiKey* const key = find_key();
+    const auto key = find_key();
     role = key != nullptr ? key->role() : proto::KEY_ROLE_READ;
   }
   std::optional<ServerResponse> refusal = CheckKey(request, role);
   if (route != nullptr && IsAudited(*route) && (!refusal || refusal->status_code == 403)) {
-    LogAuditedRequest(request, *route, find_key(), /*is_allowed=*/!refusal);
+    LogAuditedRequest(request, *route, find_key().get(), /*is_allowed=*/!refusal);
   }
   return refusal;
 }
@@ -164,6 +164,10 @@ std::optional<ServerResponse> Gateway::PrepareCall(const RouteMatch& match, Serv
                             .request = request,
                             .path_argument = path_argument,
                             .parameters = Parameters(route->parameter_names)});
+  if (const Topology* const topology = router_.GetLastKnownTopology();
+      topology != nullptr && !topology->GetMessage().api_keys().buckets().empty()) {
+    call->scope = KeyScope(FindRequestKey(request, topology));
+  }
   if (auto refusal = CheckBodyFormat(*route, *call)) return refusal;
   if (const Status status = call->parameters.AddQueryString(query); !status.ok()) {
     return MakeErrorResponse(status);
@@ -188,11 +192,11 @@ Task<ServerResponse> Gateway::HandleRequest(ServerRequest& request) {
   std::optional<EndpointCall> call;
   if (auto response = PrepareCall(match, request, call)) co_return std::move(*response);
   StatusOr<ServerResponse> response = co_await route->handler(*call);
-  if (!response.ok()) co_return MakeErrorResponse(response.status());
+  if (!response.ok()) co_return MakeErrorResponse(call->scope.RedactError(response.status()));
   if (const TimeCover& times = call->parameters.GetLocalTimes(); !times.IsEmpty()) {
     const absl::TimeZone time_zone = call->parameters.GetTimeZone()->value_or(absl::TimeZone());
     const Status status = co_await router_.GetZoneVerifier().CheckLocalTimes(time_zone, times);
-    if (!status.ok()) co_return MakeErrorResponse(status);
+    if (!status.ok()) co_return MakeErrorResponse(call->scope.RedactError(status));
   }
   if (response->stream) {
     // A stream must not fail before its first bytes, whose search may have taken long.

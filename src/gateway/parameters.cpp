@@ -73,6 +73,11 @@ Status Parameters::AddValue(std::string_view name, std::string value,
   return OkStatus();
 }
 
+void Parameters::ReplaceValue(std::string_view name, std::string value) {
+  auto* const entry = std::ranges::find(entries_, name, &Entry::name);
+  if (entry != entries_.end()) entry->value = std::move(value);
+}
+
 const std::string* Parameters::FindValue(std::string_view name) const {
   const auto* const entry = std::ranges::find(entries_, name, &Entry::name);
   return entry == entries_.end() ? nullptr : &entry->value;

@@ -30,6 +30,8 @@ class Parameters {
   // The error for an unknown name also lists other_names, which the caller handles itself.
   Status AddValue(std::string_view name, std::string value,
                   std::span<const std::string_view> other_names = {});
+  // Has no effect if name is absent.
+  void ReplaceValue(std::string_view name, std::string value);
 
   const std::string* FindValue(std::string_view name) const;
   // Returns an index into choices. The first is the default.

@@ -5,6 +5,7 @@
 #include "gateway/read_request.h"
 #include "query/accumulator.h"
 #include "query/row_filter.h"
+#include "query/time_bucket.h"
 #include "query/value_order.h"
 #include "router/routing.h"
 
@@ -34,10 +35,12 @@ class QueryBodyReader {
     RETURN_IF_ERROR(ReadJsonBody(
         call_, reader_, {"where", "latest_where", "group_by", "aggregates"},
         [this](std::string_view key, JsonValue& value) { return ReadMember(key, value); }));
+    RETURN_IF_ERROR(call_.scope.OpenCursor(GetCursorContext(call_), call_.parameters));
     RETURN_IF_ERROR(LoadReadOptions(call_, body_.options));
     ASSIGN_OR_RETURN(const proto::FieldMatching matching, ChooseFieldMatching(call_));
     body_.filter.set_matching(matching);
     grouping_.set_matching(matching);
+    RETURN_IF_ERROR(CheckFieldAccess());
     RETURN_IF_ERROR(ResolveFilter());
     if (grouping_.keys_size() + grouping_.aggregates_size() > 0) {
       if (grouping_.aggregates().empty()) grouping_.add_aggregates();  // A count.
@@ -54,6 +57,23 @@ class QueryBodyReader {
     if (key == "where") return ReadConditions(reader_, value, *filter.mutable_conditions());
     if (key != "latest_where") return ReadGroupingList(key, value);
     return ReadConditions(reader_, value, *filter.mutable_latest()->mutable_conditions());
+  }
+
+  Status CheckFieldAccess() const {
+    const KeyScope& scope = call_.scope;
+    for (const auto* conditions :
+         {&body_.filter.conditions(), &body_.filter.latest().conditions()}) {
+      for (const auto& condition : *conditions)
+        RETURN_IF_ERROR(scope.CheckFieldName(condition.field()));
+    }
+    for (const std::string& key : grouping_.keys()) {
+      if (!TimeBuckets::IsUnitName(key, grouping_.matching()))
+        RETURN_IF_ERROR(scope.CheckFieldName(key));
+    }
+    for (const proto::Aggregate& aggregate : grouping_.aggregates()) {
+      if (!aggregate.field().empty()) RETURN_IF_ERROR(scope.CheckFieldName(aggregate.field()));
+    }
+    return OkStatus();
   }
 
   Status ResolveFilter() {

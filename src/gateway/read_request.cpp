@@ -51,6 +51,7 @@ Status LoadReadOptions(const EndpointCall& call, proto::ReadOptions& options) {
                                   proto::CONSISTENCY_STALE};
   ASSIGN_OR_RETURN(const size_t level_index,
                    call.parameters.GetChoice("consistency", {"bounded", "strong", "stale"}));
+  call.scope.RestrictRead(options);
   options.set_consistency(kLevels[level_index]);
   ASSIGN_OR_RETURN(const proto::LogPosition token, GetTokenPosition(call));
   options.set_token_index(token.index());
@@ -65,6 +66,16 @@ void IntersectTimeRange(TimeRange times, proto::ReadOptions& options) {
 
 std::string MakeCursorSuffix(const EndpointCall& call, LogIndex manifest_version) {
   return FormatCursorToken(call.cluster_id, manifest_version);
+}
+
+std::string GetCursorContext(const EndpointCall& call) {
+  if (!call.scope.IsLimited()) return "";
+  const auto has_value = [&](std::string_view name, std::string_view expected) {
+    const std::string* const value = call.parameters.FindValue(name);
+    return value != nullptr && *value == expected;
+  };
+  return fmt::format("{} {} {}", has_value("order", "desc"), has_value("source", "latest"),
+                     call.path_argument);
 }
 
 Status ReadParameterText(JsonReader& reader, JsonValue& value, std::string_view& text) {

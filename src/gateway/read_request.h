@@ -11,13 +11,16 @@
 
 namespace waybill {
 
-// Reads token, consistency, from, to and timezone.
+// Reads token, consistency, from, to and timezone, and adds the conditions of call.scope.
 Status LoadReadOptions(const EndpointCall& call, proto::ReadOptions& options);
 
 void IntersectTimeRange(TimeRange times, proto::ReadOptions& options);
 
 // Returns what follows the position in the next_cursor of a page of manifest_version.
 std::string MakeCursorSuffix(const EndpointCall& call, LogIndex manifest_version);
+
+// What a cursor of call is valid for, as the context of KeyScope::SealCursor.
+std::string GetCursorContext(const EndpointCall& call);
 
 // Sets text to the contents of a string, or to the spelling of a number.
 Status ReadParameterText(JsonReader& reader, JsonValue& value, std::string_view& text);

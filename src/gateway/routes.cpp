@@ -10,6 +10,8 @@ namespace {
 
 constexpr proto::KeyRole kNoKey = proto::KEY_ROLE_NONE;
 constexpr proto::KeyRole kRead = proto::KEY_ROLE_READ;
+// Only for a handler that applies EndpointCall::scope. A limited key has no other role.
+constexpr proto::KeyRole kLimitedRead = proto::KEY_ROLE_LIMITED_READ;
 constexpr proto::KeyRole kMetrics = proto::KEY_ROLE_METRICS;
 constexpr proto::KeyRole kIngest = proto::KEY_ROLE_INGEST;
 constexpr proto::KeyRole kAdmin = proto::KEY_ROLE_ADMIN;
@@ -71,12 +73,12 @@ constexpr std::string_view kJsonMediaTypes[] = {kJsonMediaType};
 
 // The routes of one path are adjacent. The first path that matches is used.
 constexpr auto kRoutes = std::to_array<Route>({
-    {"GET", "/v1/shipments/", "/events", kRead, ReadShipmentEvents, kTimelineParameters, {}},
+    {"GET", "/v1/shipments/", "/events", kLimitedRead, ReadShipmentEvents, kTimelineParameters, {}},
     {"POST", "/v1/events", "", kIngest, IngestEvents, kIngestParameters, kBatchMediaTypes},
-    {"POST", "/v1/shipments/latest", "", kRead, ReadLatestEvents, kLatestParameters,
+    {"POST", "/v1/shipments/latest", "", kLimitedRead, ReadLatestEvents, kLatestParameters,
      kJsonMediaTypes},
-    {"POST", "/v1/query", "", kRead, QueryEvents, kQueryParameters, kJsonMediaTypes},
-    {"GET", "/v1/export", "", kRead, ExportEvents, kExportParameters, {}},
+    {"POST", "/v1/query", "", kLimitedRead, QueryEvents, kQueryParameters, kJsonMediaTypes},
+    {"GET", "/v1/export", "", kLimitedRead, ExportEvents, kExportParameters, {}},
     {"GET", "/v1/routing", "", kRead, DescribeRouting, {}, {}},
     {"GET", "/v1/changes", "", kRead, ReadChanges, kChangesParameters, {}},
     {"POST", "/v1/changes", "", kAdmin, ApplyChanges, kPageParameters, kJsonMediaTypes},

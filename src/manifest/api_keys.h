@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -13,8 +14,11 @@ namespace waybill {
 
 inline constexpr size_t kKeyDigestSize = 32;
 inline constexpr size_t kMaxKeyNameSize = 64;
-// Each change logs the whole set.
+inline constexpr size_t kCursorSecretSize = 16;
+inline constexpr size_t kMaxKeyLimitSize = 1024;
+// Of KeySet::keys, all of which each change logs.
 inline constexpr int kMaxKeyCount = 256;
+inline constexpr int kMaxBucketKeyCount = 16'000;
 inline constexpr int kMaxRevokedIdCount = 1024;
 
 // The reply to a key change waits this long for the nodes. A node that has had no answer from a
@@ -32,18 +36,18 @@ StatusOr<proto::KeyRole> ParseKeyRole(std::string_view name);
 uint64_t GetKeyId(std::string_view digest);
 std::string FormatKeyId(uint64_t id);
 
-// Fails with kInvalidArgument if the digest, the role or the name is malformed.
+// Fails with kInvalidArgument if the digest, the role, the name or the limit is malformed.
 Status CheckApiKey(const proto::ApiKey& key);
 
-// Null if keys has no such key.
-const proto::ApiKey* FindKey(const proto::KeySet& keys, std::string_view digest);
+// Null if keys has no such key. Unless it is a limited key, the result may borrow from keys.
+std::shared_ptr<const proto::ApiKey> FindKey(const proto::KeySet& keys, std::string_view digest);
 bool IsRevoked(const proto::KeySet& keys, uint64_t id);
 
 // Returns keys after change, with version index unless nothing changes. Fails with
 // kInvalidArgument if change is malformed or would leave no admin key, with kNotFound for an
-// unknown id, and with kOutOfRange above kMaxKeyCount.
+// unknown id, and with kOutOfRange above the limits of the count.
 StatusOr<proto::KeySet> ApplyKeyChange(proto::KeySet keys, const proto::KeyChange& change,
-                                       LogIndex index);
+                                       LogIndex index, bool allows_buckets = false);
 // change must be valid.
 void LogKeyChange(const proto::KeyChange& change);
 

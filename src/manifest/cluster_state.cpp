@@ -4,6 +4,7 @@
 #include <span>
 
 #include "manifest/arena_message.h"
+#include "manifest/key_buckets.h"
 #include "manifest/topology_effects.h"
 
 namespace waybill {
@@ -113,6 +114,11 @@ Status ClusterState::ApplyTopologyEffects(const proto::LogRecord& record) {
   for (const proto::Process& process : record.processes()) {
     SetProcess(process, message);
     MarkPage({proto::PAGE_KIND_PROCESSES, 0, process.id() / kProcessesPerPage});
+  }
+  // Their pages may be older than the topology's.
+  for (const proto::KeyBucket& bucket : record.topology().api_keys().buckets()) {
+    MergeKeyBucket(bucket, *message.mutable_api_keys());
+    MarkPage({proto::PAGE_KIND_KEYS, 0, bucket.number()});
   }
   if (index_ > topology_page_index_) {
     RETURN_IF_ERROR(ApplyTopologyEffect(record.topology(), index_, message));

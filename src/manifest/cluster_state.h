@@ -191,6 +191,7 @@ class ClusterStateLoader {
   std::vector<ManifestEntry> pending_entries_;
   proto::Topology topology_;
   std::map<NodeId, proto::Process> processes_;
+  std::vector<proto::KeyBucket> key_buckets_;
   std::map<LogIndex, uint64_t> history_ids_;
 };
 

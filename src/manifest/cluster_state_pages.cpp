@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "manifest/cluster_state.h"
+#include "manifest/key_buckets.h"
 
 namespace waybill {
 namespace {
@@ -37,6 +38,13 @@ void ClusterState::FillPage(PageId id, proto::StatePage& page) const {
     case proto::PAGE_KIND_TOPOLOGY:
       *page.mutable_topology() = topology_->GetMessage();
       page.mutable_topology()->clear_processes();
+      if (page.topology().has_api_keys())
+        page.mutable_topology()->mutable_api_keys()->clear_buckets();
+      break;
+    case proto::PAGE_KIND_KEYS:
+      for (const proto::KeyBucket& bucket : topology_->GetMessage().api_keys().buckets()) {
+        if (bucket.number() == id.number) *page.mutable_key_bucket() = bucket;
+      }
       break;
     case proto::PAGE_KIND_PROCESSES:
       for (const proto::Process& process : topology_->GetMessage().processes()) {
@@ -110,6 +118,7 @@ Status ClusterStateLoader::AddPage(const proto::StatePage& page) {
     state_.operations_.LoadPage(page);
     state_.operations_page_index_ = page.index();
   }
+  if (page.has_key_bucket()) key_buckets_.push_back(page.key_bucket());
   for (const proto::Process& process : page.processes()) processes_[process.id()] = process;
   for (const proto::LogPosition& run : page.history()) history_ids_[run.index()] = run.history_id();
   if (page.has_manifest()) {
@@ -163,6 +172,8 @@ StatusOr<ClusterState> ClusterStateLoader::FinishLoading(LogIndex head_index) &&
     }
   }
   for (auto& [id, process] : processes_) *topology_.add_processes() = std::move(process);
+  for (auto& bucket : key_buckets_)
+    MergeKeyBucket(std::move(bucket), *topology_.mutable_api_keys());
   RETURN_IF_ERROR(state_.SetTopology(std::move(topology_)));
   return std::move(state_);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "manifest/key_buckets.h"
 #include "manifest/topology_effects.h"
 
 namespace waybill {
@@ -17,7 +18,10 @@ proto::Topology MakeTopologyDelta(const proto::Topology& topology, LogIndex base
   if (topology.has_retention()) *delta.mutable_retention() = topology.retention();
   *delta.mutable_drained_node_ids() = topology.drained_node_ids();
   *delta.mutable_epoch_starts() = topology.epoch_starts();
-  if (topology.api_keys().version() > base_version) *delta.mutable_api_keys() = topology.api_keys();
+  if (topology.api_keys().version() > base_version) {
+    *delta.mutable_api_keys() = SelectKeyBuckets(
+        topology.api_keys(), [&](const auto& bucket) { return bucket.version() > base_version; });
+  }
   if (topology.used_offsets().version() > base_version) {
     *delta.mutable_used_offsets() = topology.used_offsets();
   }
@@ -32,8 +36,11 @@ proto::Topology MakeTopologyDelta(const proto::Topology& topology, LogIndex base
 
 proto::Topology ApplyTopologyDelta(const proto::Topology& base, proto::Topology delta) {
   proto::Topology topology = std::move(delta);
-  if (!topology.has_api_keys() && base.has_api_keys())
-    *topology.mutable_api_keys() = base.api_keys();
+  if (base.has_api_keys()) {
+    proto::KeySet keys = base.api_keys();
+    if (topology.has_api_keys()) UpdateKeySet(topology.api_keys(), keys);
+    *topology.mutable_api_keys() = std::move(keys);
+  }
   if (!topology.has_used_offsets() && base.has_used_offsets()) {
     *topology.mutable_used_offsets() = base.used_offsets();
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "manifest/key_buckets.h"
 #include "manifest/log_record.h"
 
 namespace waybill {
@@ -82,7 +83,7 @@ Status ApplyTopologyEffect(const proto::TopologyEffect& effect, LogIndex record_
     RETURN_IF_ERROR(CheckClusterVersion(topology));
   }
   if (effect.has_settings()) *topology.mutable_settings() = effect.settings();
-  if (effect.has_api_keys()) *topology.mutable_api_keys() = effect.api_keys();
+  if (effect.has_api_keys()) UpdateKeySet(effect.api_keys(), *topology.mutable_api_keys());
   if (effect.has_used_offsets()) *topology.mutable_used_offsets() = effect.used_offsets();
   if (effect.has_retention()) *topology.mutable_retention() = effect.retention();
   if (effect.drained_node_id() != 0) topology.add_drained_node_ids(effect.drained_node_id());

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "manifest/key_buckets.h"
 #include "manifest/placement.h"
 #include "manifest/quorum.h"
 #include "manifest/record_builder.h"
@@ -373,8 +374,12 @@ void RaiseSettingsRevision(const Topology& topology, proto::TopologyEffect& effe
 Status PlanKeys(const ClusterState& state, const proto::KeyChange& change,
                 proto::TopologyEffect& effect) {
   const proto::KeySet& logged = state.GetTopology()->GetMessage().api_keys();
-  ASSIGN_OR_RETURN(proto::KeySet keys, ApplyKeyChange(logged, change, state.GetNextIndex()));
-  if (keys.version() != logged.version()) *effect.mutable_api_keys() = std::move(keys);
+  ASSIGN_OR_RETURN(const proto::KeySet keys,
+                   ApplyKeyChange(logged, change, state.GetNextIndex(),
+                                  state.GetTopology()->HasFeature(kKeyBucketFeature)));
+  if (keys.version() == logged.version()) return OkStatus();
+  *effect.mutable_api_keys() = SelectKeyBuckets(
+      keys, [&](const proto::KeyBucket& bucket) { return bucket.version() == keys.version(); });
   return OkStatus();
 }
 

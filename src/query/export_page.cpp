@@ -5,6 +5,7 @@
 
 #include "part/part_merger.h"
 #include "part/row_order.h"
+#include "query/key_filter.h"
 #include "query/lookup.h"
 
 namespace waybill {
@@ -18,8 +19,8 @@ constexpr size_t kMaxSortedTieBytes = kMiB;
 // Takes rows in row order, and sorts each run of ties if has_timeline_order.
 class PageBuilder {
  public:
-  PageBuilder(TimeRange time_range, bool has_timeline_order)
-      : time_range_(time_range), has_timeline_order_(has_timeline_order) {}
+  PageBuilder(TimeRange time_range, bool has_timeline_order, KeyFilter* key_filter)
+      : time_range_(time_range), has_timeline_order_(has_timeline_order), key_filter_(key_filter) {}
 
   // Returns false once the page has ended.
   bool AddRow(const StampedRow& row) {
@@ -34,7 +35,7 @@ class PageBuilder {
       page_.resume_tie.emplace();
       return false;
     }
-    if (time_range_.Contains(row.GetTime())) {
+    if (time_range_.Contains(row.GetTime()) && (!key_filter_ || key_filter_->AcceptsRow(row))) {
       if (has_timeline_order_)
         ties_.push_back({int64_t(row.stamp.order_version), page_.rows.size()});
       page_.rows += row.GetBytes();
@@ -73,6 +74,7 @@ class PageBuilder {
 
   const TimeRange time_range_;
   const bool has_timeline_order_;
+  KeyFilter* const key_filter_;
   ExportPage page_;
   std::vector<Tie> ties_;  // The last rows of the page.
   size_t examined_bytes_ = 0;
@@ -84,6 +86,7 @@ StatusOr<std::vector<TimelinePosition>> ListPositions(const ShipmentLookup& look
   const ShipmentScan scan{lookup.shipment_id, lookup.hash, lookup.time_range};
   std::vector<TimelinePosition> positions;
   const auto add_row = [&](const StampedRow& row) {
+    if (lookup.key_filter && !lookup.key_filter->AcceptsRow(row)) return true;
     positions.push_back(TimelinePosition::FromRow(row, row.stamp.order_version));
     return true;
   };
@@ -151,13 +154,15 @@ StatusOr<uint64_t> LocateTie(const proto::ExportedTie& tie, ShipmentLookup& look
 
 // Reads only the ties of row that follow after_tie.
 StatusOr<ExportPage> ReadTies(const RangeScan& scan, RowView row,
-                              const proto::ExportedTie& after_tie, ReadContext& context) {
+                              const proto::ExportedTie& after_tie,
+                              std::shared_ptr<KeyFilter> key_filter, ReadContext& context) {
   ExportPage page{.resume_row = std::string(row.GetBytes())};
   if (!scan.time_range.Contains(row.GetTime())) return page;
   ShipmentLookup lookup{.shipment_id = std::string(row.GetShipmentId()),
                         .hash = row.GetHash(),
                         .time_range = {row.GetTime(), row.GetTime()},
-                        .parts = scan.parts};
+                        .parts = scan.parts,
+                        .key_filter = std::move(key_filter)};
   std::erase_if(lookup.parts,
                 [&](const VisiblePart& part) { return !part.visible_range.Contains(lookup.hash); });
   ASSIGN_OR_RETURN(const uint64_t skipped_count, LocateTie(after_tie, lookup, context));
@@ -178,11 +183,13 @@ StatusOr<ExportPage> ReadTies(const RangeScan& scan, RowView row,
 
 StatusOr<ExportPage> ReadExportPage(const RangeScan& scan, const proto::ExportRequest& request,
                                     ReadContext& context) {
+  ASSIGN_OR_RETURN(const auto key_filter, KeyFilter::Create(request.options()));
   std::optional<RowView> after;
   if (!request.after_row().empty()) after.emplace(request.after_row().data());
-  if (after && request.has_after_tie()) return ReadTies(scan, *after, request.after_tie(), context);
+  if (after && request.has_after_tie())
+    return ReadTies(scan, *after, request.after_tie(), key_filter, context);
 
-  PageBuilder builder(scan.time_range, request.has_timeline_order());
+  PageBuilder builder(scan.time_range, request.has_timeline_order(), key_filter.get());
   const bool should_skip_ties = after && request.has_timeline_order();
   const auto add_row = [&](const StampedRow& row) {
     return (should_skip_ties && IsTie(row, *after)) || builder.AddRow(row);

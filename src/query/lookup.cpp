@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "query/key_filter.h"
+
 namespace waybill {
 namespace {
 
@@ -14,6 +16,7 @@ class TimelineCollector {
         after_(lookup.after),
         tie_detector_(lookup.after_ties),
         erasures_(FindErasureSet(lookup.parts)),
+        key_filter_(lookup.key_filter.get()),
         max_row_count_(max_row_count),
         time_range_(lookup.time_range) {
     heap_.clear();
@@ -34,6 +37,7 @@ class TimelineCollector {
   // Returns false if no row that follows this one in its part can be kept. A part does not sort
   // equal times by their order version.
   bool OfferRow(const StampedRow& row) {
+    if (key_filter_ != nullptr && !key_filter_->AcceptsRow(row)) return true;
     const TimelinePosition key = TimelinePosition::FromRow(row, row.stamp.order_version);
     has_foreign_cursor_ |= after_ && key.time_us == after_->time_us &&
                            key.tie_breaker == after_->tie_breaker &&
@@ -132,6 +136,7 @@ class TimelineCollector {
   std::optional<TimelinePosition> after_;
   TieCrossingDetector tie_detector_;
   const ErasureSet* erasures_;
+  KeyFilter* key_filter_;
   size_t max_row_count_;
   TimeRange time_range_;
   ScratchLease<Storage> storage_;

@@ -17,6 +17,8 @@ namespace waybill {
 // A response holds at most this many bytes of rows, or else a single row.
 inline constexpr size_t kMaxLookupResponseBytes = 4 * kMiB;
 
+class KeyFilter;
+
 struct ShipmentLookup {
   std::string shipment_id;
   uint64_t hash = 0;
@@ -27,6 +29,7 @@ struct ShipmentLookup {
   CursorTies after_ties;
   StampedRowList recent_rows;  // The rows with hash of the parts that parts omits.
   ShipmentLocation location;
+  std::shared_ptr<KeyFilter> key_filter;  // Null if every row is visible.
 };
 
 // Returns the first rows of the lookup, at most limit of them.

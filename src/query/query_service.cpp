@@ -7,6 +7,7 @@
 #include "manifest/proto_conversion.h"
 #include "query/aggregate_execution.h"
 #include "query/export_page.h"
+#include "query/key_filter.h"
 #include "query/latest_execution.h"
 #include "query/part_selection.h"
 #include "query/query_job.h"
@@ -60,9 +61,11 @@ StatusOr<std::vector<ShipmentLookup>> MakeLatestLookups(const proto::LatestReque
   }
   ASSIGN_OR_RETURN(const TimeRange time_range, ParseReadOptions(request.options()));
   std::vector<ShipmentLookup> lookups(request.shipment_ids_size());
+  ASSIGN_OR_RETURN(const auto key_filter, KeyFilter::Create(request.options()));
   for (int index = 0; index < request.shipment_ids_size(); ++index) {
     ASSIGN_OR_RETURN(lookups[index],
                      MakeLookup(request.shipment_ids(index), time_range, /*is_descending=*/true));
+    lookups[index].key_filter = key_filter;
   }
   return lookups;
 }
@@ -193,6 +196,7 @@ Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(proto::Time
   CO_ASSIGN_OR_RETURN(const TimeRange time_range, ParseReadOptions(request.options()));
   CO_ASSIGN_OR_RETURN(ShipmentLookup lookup, MakeLookup(std::move(*request.mutable_shipment_id()),
                                                         time_range, request.is_descending()));
+  CO_ASSIGN_OR_RETURN(lookup.key_filter, KeyFilter::Create(request.options()));
   if (request.has_after()) lookup.after = FromProto(request.after());
   lookup.after_ties = FromProto(request.returned_ties());
 
@@ -297,6 +301,7 @@ Task<StatusOr<typename Execution::Response>> QueryService::RunLatestQuery(const 
 
 Task<StatusOr<proto::AggregateResponse>> QueryService::HandleAggregate(
     proto::AggregateRequest request) {
+  CO_RETURN_IF_ERROR(AddKeyConditions(request.options(), *request.mutable_filter()));
   CO_ASSIGN_OR_RETURN(GroupTable table, GroupTable::Create(request.grouping()));
   if (request.filter().has_latest()) {
     co_return co_await RunLatestQuery<LatestAggregateExecution>(request, {}, std::move(table));
@@ -313,6 +318,7 @@ Task<StatusOr<proto::ScanResponse>> QueryService::HandleScan(proto::ScanRequest 
     co_return MakeError(StatusCode::kInvalidArgument, "a page cannot have {} rows and {} bytes",
                         request.max_row_count(), request.max_byte_count());
   }
+  CO_RETURN_IF_ERROR(AddKeyConditions(request.options(), *request.mutable_filter()));
   if (request.filter().has_latest()) {
     co_return co_await RunLatestQuery<LatestScanExecution>(request, caller, request);
   }

@@ -1,6 +1,7 @@
 #include "recovery/epoch_writer.h"
 
 #include "common/version.h"
+#include "manifest/key_buckets.h"
 #include "manifest/log_record.h"
 
 namespace waybill {
@@ -21,6 +22,8 @@ EpochWriter::EpochWriter(proto::Topology topology, uint64_t history_id,
 std::string EpochWriter::MakeFirstRecord(uint64_t head_order_version) {
   proto::LogRecord record;
   *record.mutable_initial_topology() = topology_;
+  if (topology_.has_api_keys())
+    record.mutable_initial_topology()->mutable_api_keys()->clear_buckets();
   for (const proto::Shard& shard : topology_.shards()) shard_versions_[shard.id()] = 0;
   for (const auto& [shard_id, version] : shard_versions_) {
     proto::ShardEdit& edit = AddEdit(record, shard_id);
@@ -28,6 +31,15 @@ std::string EpochWriter::MakeFirstRecord(uint64_t head_order_version) {
     edit.set_head_order_version(head_order_version);
     WriteCutoff(ReadCutoff(topology_.retention()), edit);
   }
+  return FinishRecord(std::move(record), false);
+}
+
+std::string EpochWriter::MakeKeyRecord(const proto::KeyBucket& bucket) {
+  proto::LogRecord record;
+  proto::KeySet& keys = *record.mutable_topology()->mutable_api_keys();
+  keys = SelectKeyBuckets(topology_.api_keys(), [](const proto::KeyBucket&) { return false; });
+  keys.set_version(GetNextIndex());
+  (*keys.add_buckets() = bucket).set_version(GetNextIndex());
   return FinishRecord(std::move(record), false);
 }
 

@@ -19,6 +19,8 @@ class EpochWriter {
 
   // Each returns a serialized LogRecord.
   std::string MakeFirstRecord(uint64_t head_order_version = 0);
+  // The first record omits the key buckets, which together can exceed the size of a record.
+  std::string MakeKeyRecord(const proto::KeyBucket& bucket);
   std::string MakeEntryRecord(ShardId shard_id, std::span<const ManifestEntry> entries);
   std::string MakePendingRecord(ShardId shard_id, std::span<const ManifestEntry> entries);
   std::string MakeLastRecord();

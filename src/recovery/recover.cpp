@@ -372,6 +372,9 @@ class Recovery {
     head_ = log.head();
     CO_RETURN_IF_ERROR(co_await AppendRecord(writer.MakeFirstRecord(head_order_version_), writer));
     has_started_epoch_ = true;
+    for (const proto::KeyBucket& bucket : topology.GetMessage().api_keys().buckets()) {
+      CO_RETURN_IF_ERROR(co_await AppendRecord(writer.MakeKeyRecord(bucket), writer));
+    }
     if (topology.HasFeature(kPendingPartsFeature)) {
       CO_RETURN_IF_ERROR(co_await WriteEntries(std::exchange(plan_.pending_parts, {}),
                                                &EpochWriter::MakePendingRecord, writer));

@@ -7,9 +7,11 @@
 
 #include "cli/client/json_members.h"
 #include "cli/client/json_requests.h"
+#include "cli/client/where_flag.h"
 #include "cli/coordinator_call.h"
 #include "cli/key_file.h"
 #include "cli/local/local_cluster.h"
+#include "gateway/auth/key_limit.h"
 #include "gateway/auth/key_text.h"
 #include "gateway/json/key_json.h"
 
@@ -24,9 +26,11 @@ constexpr Duration kNewKeyTimeout = 3s;
 HttpRequest MakeHttpRequest(const proto::KeyChange& change) {
   if (change.has_added()) {
     const proto::ApiKey& key = change.added();
-    return MakeJsonRequest("/v1/keys", {{"role", GetKeyRoleName(key.role())},
-                                        {"name", key.name()},
-                                        {"sha256", absl::BytesToHexString(key.digest())}});
+    Json body = {{"role", GetKeyRoleName(key.role())},
+                 {"name", key.name()},
+                 {"sha256", absl::BytesToHexString(key.digest())}};
+    RenderKeyLimit(key, body);
+    return MakeJsonRequest("/v1/keys", body);
   }
   if (!change.has_revoked_id()) return {.target = "/v1/keys"};
   return {.method = "POST",
@@ -118,6 +122,25 @@ class KeyClient {
   std::string missing_admin_key_path_;
 };
 
+Status AddKeyLimit(const KeysOptions& options, proto::ApiKey& key) {
+  std::vector<std::string> members;
+  if (!options.conditions.empty()) {
+    ASSIGN_OR_RETURN(const std::string where, FormatWhereJson(options.conditions));
+    members.push_back(R"("where":)" + where);
+  }
+  if (!options.fields.empty()) {
+    members.push_back(R"("fields":)" +
+                      Json(options.fields).dump(-1, ' ', false, Json::error_handler_t::replace));
+  }
+  const std::string json = fmt::format("{{{}}}", fmt::join(members, ","));
+  JsonReader reader;
+  RETURN_IF_ERROR(
+      reader.ReadDocument(json, json.size(), [&](std::string_view name, JsonValue& value) {
+        return AddContext(ReadKeyLimit(reader, name, value, key), fmt::format("--{}", name));
+      }));
+  return LimitKeyRole(key);
+}
+
 void PrintReply(const Json& reply, OutputFormat format, std::string_view text) {
   format == OutputFormat::kJson ? PrintJson(reply) : PrintText(text);
   const Json& nodes = GetArray(reply, "unconfirmed_nodes");
@@ -134,6 +157,7 @@ Status RunKeysCreate(const KeysOptions& options, OutputFormat format) {
   const std::string key_text = GenerateKeyText();
   proto::UpdateKeysRequest request;
   *request.mutable_change()->mutable_added() = MakeApiKey(key_text, role, options.name);
+  RETURN_IF_ERROR(AddKeyLimit(options, *request.mutable_change()->mutable_added()));
   RETURN_IF_ERROR(CheckApiKey(request.change().added()));
   ASSIGN_OR_RETURN(const KeyClient client, KeyClient::Create(options));
   std::vector paths = {options.output_path};
@@ -170,9 +194,15 @@ Status RunKeysList(const KeysOptions& options, OutputFormat format) {
   ASSIGN_OR_RETURN(const KeyClient client, KeyClient::Create(options));
   ASSIGN_OR_RETURN(const Json reply, client.SendRequest({}));
   std::vector<TableRow> rows = {{"ID", "ROLE", "CREATED", "NAME"}};
+  const bool has_limits = std::ranges::any_of(GetArray(reply, "keys"), [](const Json& key) {
+    return key.contains("where") || key.contains("fields");
+  });
+  if (has_limits) rows[0].insert(rows[0].end(), {"WHERE", "FIELDS"});
   for (const Json& key : GetArray(reply, "keys")) {
     rows.push_back({FormatCell(key, "id"), FormatCell(key, "role"),
                     FormatCell(key, "creation_time"), FormatCell(key, "name")});
+    if (!has_limits) continue;
+    rows.back().insert(rows.back().end(), {FormatCell(key, "where"), FormatCell(key, "fields")});
   }
   PrintReply(reply, format, FormatTable(rows));
   return OkStatus();

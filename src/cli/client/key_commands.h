@@ -15,6 +15,8 @@ struct KeysOptions {
 
   std::string role_name;
   std::string name;
+  std::vector<std::string> conditions;
+  std::vector<std::string> fields;
   std::string output_path;  // Empty: the new key is printed.
 
   std::string key_id;

@@ -42,6 +42,13 @@ void AddKeyCommands(CommandSet& commands) {
       ->check(CLI::IsMember({"metrics", "ingest", "read", "write", "admin"}))
       ->required();
   create->add_option("--name", options.name, "Label that `keys list` shows");
+  create
+      ->add_option("--where", options.conditions,
+                   "FIELD=VALUE[,VALUE...]: a read key sees only those events; repeatable")
+      ->allow_extra_args(false);
+  AddListFlag(*create, "--fields", options.fields,
+              "A read key sees only these fields, shipment_id and event_time")
+      ->check(CheckNotEmpty);
   create->add_option("--output", options.output_path, "Write the key to this file instead");
   add_command("list", "List the ids and roles of the keys", RunKeysList);
   CLI::App* const revoke = add_command("revoke", "Revoke a key permanently", RunKeysRevoke);

@@ -31,6 +31,8 @@ std::string MakePageKey(PageId id) {
       return "operations";
     case proto::PAGE_KIND_PROCESSES:
       return fmt::format("processes/{}", id.number);
+    case proto::PAGE_KIND_KEYS:
+      return fmt::format("keys/{}", id.number);
     case proto::PAGE_KIND_HISTORY:
       return fmt::format("history/{}", id.number);
     default:

@@ -6,6 +6,7 @@
 #include "coordinator/operations/admission.h"
 #include "coordinator/operations/operation_queries.h"
 #include "manifest/api_keys.h"
+#include "manifest/key_buckets.h"
 #include "manifest/used_offsets.h"
 
 namespace waybill {
@@ -167,6 +168,7 @@ Task<StatusOr<proto::UpdateKeysResponse>> OperationHandler::UpdateKeys(
     const proto::UpdateKeysRequest& request) {
   Clock& clock = runtime_.clock;
   if (request.has_change()) {
+    CO_ASSIGN_OR_RETURN(const auto ticket, co_await key_changes_.Acquire());
     proto::TopologyCommand command;
     *command.mutable_key_change() = request.change();
     if (request.change().has_added()) {
@@ -176,7 +178,10 @@ Task<StatusOr<proto::UpdateKeysResponse>> OperationHandler::UpdateKeys(
     LogKeyChange(request.change());
   }
   proto::UpdateKeysResponse response;
-  *response.mutable_keys() = state_.GetTopology()->GetMessage().api_keys();
+  const uint32_t number = GetKeyBucketNumber(GetKeyId(request.change().added().digest()));
+  *response.mutable_keys() = SelectKeyBuckets(
+      state_.GetTopology()->GetMessage().api_keys(),
+      [&](const auto& bucket) { return !request.has_change() || bucket.number() == number; });
   const std::vector<std::string> names = co_await WaitForPropagation(
       response.keys().version(), request.has_change() ? kKeyPropagationTimeout : 0s);
   response.mutable_unconfirmed_node_names()->Add(names.begin(), names.end());

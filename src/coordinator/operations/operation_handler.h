@@ -4,7 +4,9 @@
 #include "coordinator/operations/operation_driver.h"
 #include "coordinator/request_handler.h"
 #include "coordinator/retention_driver.h"
+#include "manifest/api_keys.h"
 #include "rpc/rpc_server.h"
+#include "runtime/admission_queue.h"
 
 namespace waybill {
 
@@ -62,6 +64,10 @@ class OperationHandler {
   // Submissions take turns, so that each is checked against all earlier ones.
   bool is_submitting_ = false;
   Signal submission_ended_;
+  // Each change takes a record, and the appender treats a command that waits long as a failure of
+  // etcd.
+  AdmissionQueue key_changes_{runtime_.clock, "a change of the API keys", 1,
+                              kKeyPropagationTimeout};
 };
 
 }  // namespace waybill

@@ -52,7 +52,8 @@ ServerResponse MakeChallenge(std::string_view message) {
 
 }  // namespace
 
-const proto::ApiKey* FindRequestKey(const ServerRequest& request, const Topology* topology) {
+std::shared_ptr<const proto::ApiKey> FindRequestKey(const ServerRequest& request,
+                                                    const Topology* topology) {
   const std::string_view key_text = GetBearerToken(request.authorization);
   if (topology == nullptr || !IsKeyText(key_text)) return nullptr;
   return FindKey(topology->GetMessage().api_keys(), ComputeKeyDigest(key_text).GetBytes());
@@ -108,7 +109,7 @@ std::optional<ServerResponse> AccessPolicy::CheckKey(const ServerRequest& reques
   }
   if (!options_.has_tls && keys.version() == 0) return std::nullopt;
 
-  const proto::ApiKey* const key = FindRequestKey(request, topology);
+  const auto key = FindRequestKey(request, topology);
   if (key == nullptr || is_revoked_(GetKeyId(key->digest()))) {
     return RefuseUnknownKey(GetBearerToken(request.authorization), keys);
   }
@@ -119,9 +120,10 @@ std::optional<ServerResponse> AccessPolicy::CheckKey(const ServerRequest& reques
                                               FormatKeyId(GetKeyId(key->digest())), status));
   }
   return MakeErrorResponse(
-      403, fmt::format("this request needs the role {}, but API key {} has the role {}",
+      403, fmt::format("this request needs the role {}, but API key {} has the role {}{}",
                        GetKeyRoleName(required_role), FormatKeyId(GetKeyId(key->digest())),
-                       GetKeyRoleName(key->role())));
+                       GetKeyRoleName(key->role()),
+                       key->has_limit() ? R"( only for its "where" and "fields")" : ""));
 }
 
 ServerResponse AccessPolicy::RefuseUnknownKey(std::string_view key_text,

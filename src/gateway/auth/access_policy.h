@@ -49,6 +49,7 @@ class AccessPolicy {
 };
 
 // Null unless topology has the key that request presents.
-const proto::ApiKey* FindRequestKey(const ServerRequest& request, const Topology* topology);
+std::shared_ptr<const proto::ApiKey> FindRequestKey(const ServerRequest& request,
+                                                    const Topology* topology);
 
 }  // namespace waybill

@@ -83,7 +83,7 @@ Task<StatusOr<FeedPage>> WaitForChanges(EndpointCall& call, FeedCursor& cursor, 
 }
 
 Status CheckAndLogErasures(const EndpointCall& call, std::string_view rows) {
-  const proto::ApiKey* const key = FindRequestKey(call.request, call.router.GetTopology().get());
+  const auto key = FindRequestKey(call.request, call.router.GetTopology().get());
   for (const RowView row : SplitRows(rows)) {
     const std::optional<Erasure> erasure = ParseErasureRow(row);
     if (!erasure || erasure->kind == Erasure::Kind::kReorder) continue;

@@ -1,4 +1,3 @@
-#include "event/event_renderer.h"
 #include "gateway/cursor.h"
 #include "gateway/endpoints.h"
 #include "gateway/partition.h"
@@ -12,13 +11,14 @@ namespace {
 
 // Renders the rows that follow start, if it is set, as NDJSON.
 StatusOr<std::string> RenderLines(std::string_view row_bytes,
-                                  const std::optional<ExportPosition>& start) {
+                                  const std::optional<ExportPosition>& start,
+                                  const KeyScope& scope) {
   ASSIGN_OR_RETURN(const std::vector<RowView> rows, ParseResponseRows(row_bytes));
   auto row = rows.begin();
   while (start && row != rows.end() && !start->Precedes(*row)) ++row;
   std::string lines = MakeJsonBuffer(row_bytes, rows.size());
   for (; row != rows.end(); ++row) {
-    AppendEventJson(*row, lines);
+    scope.AppendEvent(*row, lines);
     lines += '\n';
   }
   return lines;
@@ -31,6 +31,7 @@ class ExportStream final : public BodyStream {
       : workers_(call.runtime.workers),
         router_(call.router),
         clock_(call.runtime.clock),
+        scope_(call.scope),
         accepts_progress_(call.request.accepts_progress),
         compressor_(ResponseCompressor::Create(call.request.accept_encoding)),
         next_request_(std::move(request)),
@@ -86,14 +87,14 @@ class ExportStream final : public BodyStream {
     if (page.has_next()) next_request_ = std::move(*page.mutable_next());
     // Rendering a page on the event loop would delay acknowledgements by milliseconds.
     co_return co_await RunOnWorker(workers_, Lane::kCompute,
-                                   [rows = std::move(*page.mutable_rows()), start = start_] {
-                                     return RenderLines(rows, start);
-                                   });
+                                   [rows = std::move(*page.mutable_rows()), start = start_,
+                                    scope = scope_] { return RenderLines(rows, start, scope); });
   }
 
   WorkerPool& workers_;
   Router& router_;
   Clock& clock_;
+  const KeyScope scope_;
   bool accepts_progress_;
   std::shared_ptr<ResponseCompressor> compressor_;  // A worker may outlive the stream.
   std::optional<proto::ExportRequest> next_request_;
@@ -103,6 +104,29 @@ class ExportStream final : public BodyStream {
   Reservation reservation_;
   TaskScope tasks_;
 };
+
+// A limited key computes its cursor from the fields that it sees. No replica may get that tie
+// breaker, or its answer would confirm a guess of a hidden event.
+Task<Status> TranslateTieBreaker(EndpointCall& call, const proto::ReadOptions& options,
+                                 ExportPosition& position) {
+  if (position.tie_breaker == Fingerprint{}) co_return OkStatus();
+  proto::TimelineRequest request;
+  request.set_shipment_id(position.shipment_id);
+  request.set_limit(std::clamp<uint64_t>(position.tie_count, 1, INT32_MAX));
+  *request.mutable_options() = options;
+  IntersectTimeRange({position.time_us, position.time_us}, *request.mutable_options());
+  CO_ASSIGN_OR_RETURN(const auto page, co_await call.router.ReadTimeline(request));
+  CO_ASSIGN_OR_RETURN(const std::vector<RowView> rows, ParseResponseRows(page.rows()));
+  std::string buffer;
+  if (rows.size() != request.limit() ||
+      call.scope.ProjectRow(rows.back(), buffer).ComputeTieBreaker() != position.tie_breaker) {
+    co_return absl::InvalidArgumentError(
+        "the event of the cursor is not at its position; use 32 zeros as the tie breaker, and drop "
+        "the lines that were received already");
+  }
+  position.tie_breaker = rows.back().ComputeTieBreaker();
+  co_return OkStatus();
+}
 
 }  // namespace
 
@@ -130,6 +154,8 @@ EndpointResult ExportEvents(EndpointCall& call) {
           R"(the cursor's shipment is not in this "partition"; resume with the partition of the first request)");
     }
     hash_range.first = hash;
+    if (call.scope.IsLimited())
+      CO_RETURN_IF_ERROR(co_await TranslateTieBreaker(call, request.options(), *start));
     if (has_timeline_order) {
       start->FillTimelineOrderRequest(request);
       start.reset();

@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "gateway/auth/key_limit.h"
 #include "gateway/auth/key_text.h"
 #include "gateway/json/key_json.h"
 #include "gateway/read_request.h"
+#include "manifest/key_buckets.h"
 
 namespace waybill {
 namespace {
@@ -23,11 +25,16 @@ StatusOr<std::string> ParseDigest(const std::string& text) {
 // key_text is added to the reply unless it is empty.
 EndpointResult SendKeyRequest(EndpointCall& call, proto::UpdateKeysRequest request,
                               std::string key_text = "") {
-  CO_ASSIGN_OR_RETURN(const auto reply,
-                      co_await call.router.CallCoordinator(kUpdateKeysMethod, request));
-  nlohmann::ordered_json document = RenderKeyResponse(request, reply);
-  if (!key_text.empty()) document["key"] = key_text;
-  ServerResponse response = MakeJsonResponse(document);
+  CO_ASSIGN_OR_RETURN(auto reply, co_await call.router.CallCoordinator(kUpdateKeysMethod, request));
+  // A list of thousands of keys would hold the event loop.
+  auto render = [request = std::move(request), reply = std::move(reply),
+                 key_text = std::move(key_text)] {
+    nlohmann::ordered_json document = RenderKeyResponse(request, reply);
+    if (!key_text.empty()) document["key"] = key_text;
+    return MakeJsonResponse(document);
+  };
+  ServerResponse response =
+      co_await RunOnWorker(call.runtime.workers, Lane::kCompute, std::move(render));
   response.extra_headers = "Cache-Control: no-store\r\n";
   co_return response;
 }
@@ -38,7 +45,14 @@ EndpointResult ListKeys(EndpointCall& call) { return SendKeyRequest(call, {}); }
 
 // A client that generates the key itself, and sends only its digest, can repeat the request safely.
 EndpointResult CreateKey(EndpointCall& call) {
-  CO_RETURN_IF_ERROR(ReadBodyParameters(call, {}));
+  proto::ApiKey key;
+  JsonReader reader;
+  CO_RETURN_IF_ERROR(
+      ReadJsonBody(call, reader, {"where", "fields"}, [&](std::string_view name, JsonValue& value) {
+        return ReadKeyLimit(reader, name, value, key);
+      }));
+  if (key.has_limit())
+    CO_RETURN_IF_ERROR(call.router.GetTopology()->CheckFeature(kKeyBucketFeature));
   const auto get_text = [&call](std::string_view name) {
     const std::string* const value = call.parameters.FindValue(name);
     return value != nullptr ? *value : "";
@@ -46,7 +60,8 @@ EndpointResult CreateKey(EndpointCall& call) {
   CO_ASSIGN_OR_RETURN(const proto::KeyRole role, ParseKeyRole(get_text("role")));
   const std::string* const digest = call.parameters.FindValue("sha256");
   std::string key_text = digest == nullptr ? GenerateKeyText() : "";
-  proto::ApiKey key = MakeApiKey(key_text, role, get_text("name"));
+  key.MergeFrom(MakeApiKey(key_text, role, get_text("name")));
+  CO_RETURN_IF_ERROR(LimitKeyRole(key));
   if (digest != nullptr) {
     CO_ASSIGN_OR_RETURN(*key.mutable_digest(), ParseDigest(*digest));
   }

@@ -2,7 +2,6 @@
 #include <nlohmann/json.hpp>
 #include "common/integer_text.h"
 
-#include "event/event_renderer.h"
 #include "gateway/cursor.h"
 #include "gateway/endpoints.h"
 #include "gateway/query_body.h"
@@ -92,17 +91,21 @@ StatusOr<proto::AggregateRequest> MakeAggregateRequest(const Parameters& paramet
 }
 
 StatusOr<std::string> RenderPage(const RowPage& page, std::string_view cursor_prefix,
-                                 std::string_view cursor_suffix) {
+                                 std::string_view cursor_suffix, const KeyScope& scope,
+                                 std::string_view cursor_context) {
   std::string json = R"({"events":[)";
   for (const auto& [key, row] : page.GetRows()) {
     if (json.back() != '[') json += ',';
-    AppendEventJson(RowView(row.data()), json);
+    scope.AppendEvent(RowView(row.data()), json);
   }
   json += ']';
   if (page.IsTruncated()) {
     const ScanKey& last_key = page.GetRows().rbegin()->first;
-    json += fmt::format(R"(,"next_cursor":"{}{}{}")", cursor_prefix,
-                        FormatScanCursor(last_key, page.GetOrder().is_descending), cursor_suffix);
+    std::string cursor =
+        fmt::format("{}{}{}", cursor_prefix,
+                    FormatScanCursor(last_key, page.GetOrder().is_descending), cursor_suffix);
+    json +=
+        fmt::format(R"(,"next_cursor":"{}")", scope.SealCursor(std::move(cursor), cursor_context));
   }
   json += "}\n";
   return json;
@@ -143,11 +146,12 @@ EndpointResult AnswerQuery(EndpointCall& call, QueryBody body, Duration timeout)
     }
     const bool should_count_ties = page->IsTruncated() && !is_latest &&
                                    call.router.GetTopology()->HasFeature(kOrderStampFeature);
-    auto render_page = [page, prefix = std::move(cursor_prefix),
+    auto render_page = [page, scope = call.scope, context = GetCursorContext(call),
+                        prefix = std::move(cursor_prefix),
                         suffix =
                             (should_count_ties ? FormatCursorTies(page->SummarizeLastTies()) : "") +
                             MakeCursorSuffix(call, page->GetManifestVersion())] {
-      return RenderPage(*page, prefix, suffix);
+      return RenderPage(*page, prefix, suffix, scope, context);
     };
     CO_ASSIGN_OR_RETURN(response.body, co_await RunQueryJob(call.runtime.workers, Lane::kCompute,
                                                             std::move(render_page)));
@@ -177,7 +181,10 @@ Task<> StoreResponse(EndpointResult task, Future<StatusOr<ServerResponse>> respo
 }  // namespace
 
 EndpointResult QueryEvents(EndpointCall& call) {
-  CO_ASSIGN_OR_RETURN(QueryBody body, ReadQueryBody(call));
+  StatusOr<QueryBody> body = ReadQueryBody(call);
+  if (absl::IsPermissionDenied(body.status()))
+    co_return MakeErrorResponse(403, GetMessage(body.status()));
+  CO_RETURN_IF_ERROR(body.status());
   CO_ASSIGN_OR_RETURN(const auto timeout_ms,
                       call.parameters.GetInteger("timeout_ms", 1, kMaxQueryTimeout.count()));
   const std::chrono::milliseconds timeout(timeout_ms.value_or(kDefaultQueryTimeout.count()));
@@ -186,7 +193,7 @@ EndpointResult QueryEvents(EndpointCall& call) {
   const TimePoint deadline = clock.GetTime() + timeout;
   const Future<StatusOr<ServerResponse>> response;
   TaskScope scope;
-  scope.Spawn(StoreResponse(AnswerQuery(call, std::move(body), timeout), response));
+  scope.Spawn(StoreResponse(AnswerQuery(call, *std::move(body), timeout), response));
   if (!co_await response.WaitUntil(clock, deadline)) co_return MakeTimeoutResponse(timeout);
   co_return co_await response.TakeValue();
 }

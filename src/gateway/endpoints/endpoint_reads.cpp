@@ -3,7 +3,6 @@
 
 #include "common/large_buffer.h"
 #include "event/event_parser.h"
-#include "event/event_renderer.h"
 #include "gateway/cursor.h"
 #include "gateway/endpoints.h"
 #include "gateway/read_request.h"
@@ -63,16 +62,18 @@ StatusOr<ServerResponse> RenderTimeline(const EndpointCall& call,
   body += R"({"events":[)";
   for (const RowView row : rows) {
     if (body.back() != '[') body += ',';
-    AppendEventJson(row, body);
+    call.scope.AppendEvent(row, body);
   }
   body += ']';
   if (page.has_more()) {
     const bool should_count_ties = call.router.GetTopology()->HasFeature(kOrderStampFeature);
-    body += fmt::format(
-        R"(,"next_cursor":"{}{}{}")",
+    std::string cursor = fmt::format(
+        "{}{}{}",
         FormatTimelineCursor(rows.back(), page.last_order_version(), request.is_descending()),
         should_count_ties ? FormatCursorTies(SummarizeLastTies(request, page, rows)) : "",
         MakeCursorSuffix(call, page.manifest_version()));
+    body += fmt::format(R"(,"next_cursor":"{}")",
+                        call.scope.SealCursor(std::move(cursor), GetCursorContext(call)));
   }
   body += "}\n";
   return ServerResponse{.body = std::move(body)};
@@ -81,7 +82,8 @@ StatusOr<ServerResponse> RenderTimeline(const EndpointCall& call,
 // The requested shipments, each with its last event once that is known.
 using LatestRows = std::map<std::string, std::optional<RowView>, std::less<>>;
 
-StatusOr<ServerResponse> RenderLatest(LatestRows shipments, std::string_view row_bytes) {
+StatusOr<ServerResponse> RenderLatest(const KeyScope& scope, LatestRows shipments,
+                                      std::string_view row_bytes) {
   ASSIGN_OR_RETURN(const std::vector<RowView> rows, ParseResponseRows(row_bytes));
   for (const RowView row : rows) {
     if (const auto entry = shipments.find(row.GetShipmentId()); entry != shipments.end()) {
@@ -94,7 +96,7 @@ StatusOr<ServerResponse> RenderLatest(LatestRows shipments, std::string_view row
     if (body.back() != '{') body += ',';
     AppendJsonString(shipment_id, body);
     body += row ? ":" : ":null";
-    if (row) AppendEventJson(*row, body);
+    if (row) scope.AppendEvent(*row, body);
   }
   body += "}}\n";
   return ServerResponse{.body = std::move(body)};
@@ -104,6 +106,7 @@ StatusOr<ServerResponse> RenderLatest(LatestRows shipments, std::string_view row
 
 EndpointResult ReadShipmentEvents(EndpointCall& call) {
   proto::TimelineRequest request;
+  CO_RETURN_IF_ERROR(call.scope.OpenCursor(GetCursorContext(call), call.parameters));
   CO_RETURN_IF_ERROR(LoadTimelineRequest(call, request));
   const auto page = co_await call.router.ReadTimeline(request);
   if (!page.ok()) co_return page.status();
@@ -121,7 +124,7 @@ EndpointResult ReadLatestEvents(EndpointCall& call) {
   }
   for (const auto& [shipment_id, row] : shipments) request.add_shipment_ids(shipment_id);
   CO_ASSIGN_OR_RETURN(std::string rows, co_await call.router.ReadLatestRows(std::move(request)));
-  StatusOr<ServerResponse> response = RenderLatest(std::move(shipments), rows);
+  StatusOr<ServerResponse> response = RenderLatest(call.scope, std::move(shipments), rows);
   FreeBuffer(rows);
   co_return response;
 }

@@ -4,7 +4,9 @@
 #include <nlohmann/json.hpp>
 
 #include "event/timestamp.h"
+#include "gateway/auth/key_limit.h"
 #include "manifest/api_keys.h"
+#include "manifest/key_buckets.h"
 
 namespace waybill {
 namespace {
@@ -12,14 +14,17 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 Json RenderKey(const proto::ApiKey& key) {
-  return {{"id", FormatKeyId(GetKeyId(key.digest()))},
-          {"role", GetKeyRoleName(key.role())},
-          {"name", key.name()},
-          {"creation_time", FormatTimestamp(key.creation_time_us())}};
+  Json object = {{"id", FormatKeyId(GetKeyId(key.digest()))},
+                 {"role", GetKeyRoleName(key.role())},
+                 {"name", key.name()},
+                 {"creation_time", FormatTimestamp(key.creation_time_us())}};
+  RenderKeyLimit(key, object);
+  return object;
 }
 
 Json RenderKeyList(const proto::KeySet& key_set) {
-  std::vector<proto::ApiKey> keys(key_set.keys().begin(), key_set.keys().end());
+  std::vector<proto::ApiKey> keys = ListBucketKeys(key_set);
+  keys.insert(keys.end(), key_set.keys().begin(), key_set.keys().end());
   std::ranges::stable_sort(keys, {}, &proto::ApiKey::creation_time_us);
   Json list = Json::array();
   for (const proto::ApiKey& key : keys) list.push_back(RenderKey(key));
@@ -39,7 +44,7 @@ Json RenderKeyResponse(const proto::UpdateKeysRequest& request,
   Json document;
   if (change.has_added()) {
     // The stored key has the creation time, unless another request has revoked it already.
-    const proto::ApiKey* const stored = FindKey(response.keys(), change.added().digest());
+    const auto stored = FindKey(response.keys(), change.added().digest());
     document = RenderKey(stored != nullptr ? *stored : change.added());
   } else if (change.has_revoked_id()) {
     document = {{"id", FormatKeyId(change.revoked_id())}};

@@ -45,8 +45,9 @@ proto::TopologyCommand MakeRandomCommand(const ClusterState& state, std::mt19937
   if (random() % 8 == 0) command.mutable_settings()->set_max_concurrent_seeds(1 + random() % 9);
   if (random() % 8 == 0) {
     const char seed = char(random());
+    const auto role = seed % 4 == 0 ? proto::KEY_ROLE_ADMIN : proto::KEY_ROLE_LIMITED_READ;
     *command.mutable_key_change() =
-        random() % 2 == 0 ? MakeKeyAddition(seed) : MakeKeyRevocation(seed);
+        random() % 2 == 0 ? MakeKeyAddition(seed, role) : MakeKeyRevocation(seed);
   }
   if (random() % 16 == 0) command.set_drained_node_id(choose_node_id());
   if (random() % 4 == 0) command.set_undrained_node_id(choose_node_id());

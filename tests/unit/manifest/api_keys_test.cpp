@@ -1,5 +1,6 @@
 #include "manifest/api_keys.h"
 
+#include "manifest/key_buckets.h"
 #include "manifest/topology_delta.h"
 #include "unit/manifest/topology_fixture.h"
 
@@ -105,6 +106,51 @@ TEST_F(ApiKeysTest, SendsTheKeysInADeltaOnlyAfterAChange) {
   const proto::Topology delta = MakeTopologyDelta(GetTopology().GetMessage(), base.version());
   EXPECT_FALSE(delta.has_api_keys());
   EXPECT_EQ(ApplyTopologyDelta(base, delta).api_keys().keys_size(), 1);
+}
+
+TEST_F(ApiKeysTest, LimitedKeyHasNoOtherRoleAndIsOnlyInABucket) {
+  SubmitChange(MakeKeyAddition('a'));
+  proto::KeyChange change = MakeKeyAddition('b', proto::KEY_ROLE_LIMITED_READ);
+  EXPECT_FALSE(ApplyKeyChange(GetKeys(), change, GetState().GetNextIndex()).ok());
+  SubmitChange(change);
+  change.mutable_added()->mutable_limit()->set_cursor_secret(std::string(kCursorSecretSize, 'x'));
+  SubmitChange(change);
+  EXPECT_EQ(GetKeys().keys_size(), 1);
+  EXPECT_EQ(CountBucketKeys(GetKeys()), 1);
+  ExpectInvalid(MakeKeyAddition('b', proto::KEY_ROLE_READ), "another API key");
+  change.mutable_added()->set_role(proto::KEY_ROLE_READ);
+  ExpectInvalid(change, "does not fit its role");
+  for (int role = 0; role < proto::KeyRole_ARRAYSIZE; ++role) {
+    EXPECT_EQ(IncludesRole(proto::KEY_ROLE_LIMITED_READ, proto::KeyRole(role)),
+              role == proto::KEY_ROLE_LIMITED_READ);
+  }
+}
+
+TEST_F(ApiKeysTest, DeltaHasOnlyTheChangedBucketAndReproducesTheSet) {
+  SubmitChange(MakeKeyAddition(0));
+  for (int seed = 1; seed < 256; ++seed) {
+    const proto::Topology base = GetTopology().GetMessage();
+    SubmitChange(seed % 3 == 0 ? MakeKeyRevocation(char(seed - 2))
+                               : MakeKeyAddition(char(seed), proto::KEY_ROLE_LIMITED_READ));
+    const proto::Topology delta = MakeTopologyDelta(GetTopology().GetMessage(), base.version());
+    ASSERT_EQ(delta.api_keys().buckets_size(), 1);
+    ASSERT_EQ(ApplyTopologyDelta(base, delta).api_keys().SerializeAsString(),
+              GetKeys().SerializeAsString());
+  }
+  for (int seed = 1; seed < 256; ++seed) EXPECT_EQ(HasKey(char(seed)), seed % 3 == 2) << seed;
+}
+
+TEST_F(ApiKeysTest, RecoveryKeepsTheBucketsThatAnInterruptedOneHasNotWritten) {
+  SubmitChange(MakeKeyAddition('a'));
+  for (const char seed : {'b', 'c'})
+    SubmitChange(MakeKeyAddition(seed, proto::KEY_ROLE_LIMITED_READ));
+  const proto::KeySet stale_keys = GetKeys();
+  SubmitChange(MakeKeyRevocation('c'));
+  proto::KeySet keys = SelectKeyBuckets(GetKeys(), [](const proto::KeyBucket&) { return false; });
+  MergeKeySets(stale_keys, keys);
+  const std::vector<proto::ApiKey> bucket_keys = ListBucketKeys(keys);
+  ASSERT_EQ(bucket_keys.size(), 1);
+  EXPECT_EQ(bucket_keys[0].digest()[0], 'b');
 }
 
 TEST_F(ApiKeysTest, FreezesALogThatHasLostAKeyChange) {

@@ -60,6 +60,11 @@ inline proto::KeyChange MakeKeyAddition(char seed, proto::KeyRole role = proto::
   proto::KeyChange change;
   change.mutable_added()->set_digest(std::string(kKeyDigestSize, seed));
   change.mutable_added()->set_role(role);
+  if (role == proto::KEY_ROLE_LIMITED_READ) {
+    proto::KeyLimit& limit = *change.mutable_added()->mutable_limit();
+    limit.add_fields("status");
+    limit.set_cursor_secret(std::string(kCursorSecretSize, seed));
+  }
   return change;
 }
 
