@@ -3,7 +3,11 @@
 import pytest
 
 from harness.change_load import record_changes
+from harness.commands import BINARY_PATH
 from harness.operations import list_shard_ids, run_operation
+from harness.snapshots import recover_cluster
+from harness.upgrades import finalize_upgrade, run_rolling_restart, start_previous_release
+from harness.waiting import wait_until
 
 
 @pytest.fixture
@@ -26,6 +30,28 @@ def test_split_and_shard_merge(cluster):
         changes.wait_for_service()
         run_operation(cluster, "shard", "merge", *list_shard_ids(cluster)[1:])
         changes.load.refresh_topology()
+
+
+@pytest.mark.soak
+def test_recovery(cluster):
+    with record_changes(cluster, seed=3) as changes:
+        changes.expected_gone_count = 1
+        recover_cluster(cluster)
+        wait_until(lambda: changes.expected_gone_count == 0, "a 410")
+
+
+@pytest.mark.soak
+def test_upgrade_and_rolling_restart(new_cluster):
+    def upgrade_cluster():
+        run_rolling_restart(new_cluster, BINARY_PATH)
+        finalize_upgrade(new_cluster)
+
+    start_previous_release(new_cluster, "--shards", 1)
+    with record_changes(new_cluster, seed=4, prepare_cluster=upgrade_cluster) as changes:
+        for name in changes.load.node_names:
+            new_cluster.run_command("local", "stop", name)
+            new_cluster.start_processes(name)
+            changes.wait_for_service()
 
 
 @pytest.mark.soak

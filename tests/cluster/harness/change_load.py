@@ -40,6 +40,7 @@ class ChangeLoad:
         self.events = []
         self.event_numbers = itertools.count()
         self.position = {"start": "oldest"}
+        self.expected_gone_count = 0  # Of the 410s that the test's faults have yet to cause.
         self.stop_event = threading.Event()
 
     def run_client(self, send_request, seed):
@@ -85,7 +86,7 @@ class ChangeLoad:
         headers = content_type and {"Content-Type": content_type}
         node_name = self.load.choose_node(rng)
         exchange, payload = self.client.send_request(node_name, target, body, headers)
-        is_expected = exchange.status_code in (None, 200, *RETRYABLE_STATUS_CODES)
+        is_expected = exchange.status_code in (None, 200, 410, *RETRYABLE_STATUS_CODES)
         assert is_expected, f"{target}: {describe_exchange(exchange)}"
         return exchange, payload
 
@@ -105,6 +106,8 @@ class ChangeLoad:
         }
         target = f"/v1/changes?{urllib.parse.urlencode(parameters)}"
         exchange, payload = self.send_request(rng, target)
+        if exchange.status_code == 410:
+            self.restart_feed(exchange)
         if exchange.status_code != 200:
             return
         page = json.loads(payload)
@@ -113,6 +116,12 @@ class ChangeLoad:
             self.history.feed_pages.pop()
         else:
             self.position = {"cursor": page["next_cursor"]}
+
+    def restart_feed(self, exchange):
+        assert self.expected_gone_count > 0, describe_exchange(exchange)
+        self.history.feed_pages.clear()
+        self.position = {"start": "oldest"}
+        self.expected_gone_count -= 1
 
     def wait_for_service(self):
         """Wait for a new acknowledged erasure, and a new page with changes."""
@@ -147,12 +156,13 @@ class ChangeLoad:
 
 
 @contextlib.contextmanager
-def record_changes(cluster, seed=0):
-    """As record_load, but yield a ChangeLoad that runs beside the RecordedLoad."""
+def record_changes(cluster, seed=0, prepare_cluster=lambda: None):
+    """As record_load, but yield a ChangeLoad, which starts once prepare_cluster has returned."""
     with (
         concurrent.futures.ThreadPoolExecutor(4) as executor,
         record_load(cluster, seed, has_other_events=True) as load,
     ):
+        prepare_cluster()
         changes = ChangeLoad(load)
         clients = (
             changes.send_write,
