@@ -74,7 +74,7 @@ def test_failover_and_failback(source, target, tmp_path):
     erase_shipments(source_api, [batch[0]["shipment_id"]], **{"from": format_time(0)})
     report = decode_ndjson(mirror_once(source, target, forward_path).stdout)[-1]
     assert report["changes"] == 4
-    assert report["lag_ms"] >= 0
+    assert report["lag_ms"] >= 1000, "a page may lack the writes of the last second"
     assert read_export(target) == read_export(source)
     assert target_api.save_events(ties[:3] + batch[:1])["erased"] == 4
     logs = "".join(map(target.read_log, target.list_processes("node")))

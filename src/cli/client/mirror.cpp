@@ -50,7 +50,7 @@ class Mirror {
     std::string body;
     std::string next_cursor;
     size_t change_count = 0;
-    std::optional<TimePoint> end_time;  // Set if the source had no further change then.
+    std::optional<TimePoint> end_time;  // If set, no change acknowledged before it remains.
     bool is_last = false;               // As in FeedResponse::IsLastPage.
   };
 
@@ -112,11 +112,12 @@ class Mirror {
       co_return page;
     }
     CO_ASSIGN_OR_RETURN(const FeedResponse feed, ParseFeedResponse(reader_, response.body));
-    co_return Page{.body = std::move(response.body),
-                   .next_cursor = feed.next_cursor,
-                   .change_count = size_t(std::ranges::count(feed.lines, '\n')),
-                   .end_time = feed.has_more ? std::nullopt : std::optional(GetTime()),
-                   .is_last = feed.IsLastPage(start_time_, request_time)};
+    co_return Page{
+        .body = std::move(response.body),
+        .next_cursor = feed.next_cursor,
+        .change_count = size_t(std::ranges::count(feed.lines, '\n')),
+        .end_time = feed.has_more ? std::nullopt : std::optional(request_time - kMaxFeedStaleness),
+        .is_last = feed.IsLastPage(start_time_, request_time)};
   }
 
   Task<> StorePage(std::string cursor, Future<StatusOr<Page>> page) {
