@@ -58,3 +58,14 @@ Four shards took the standard load, 41,700 events a second, for 15 s, on a busy 
 | 2, with retractions | 16 ms | 81 ms | 82 ms | 1.7 s, and 1.1 CPU seconds |
 
 So one consumer caught up at 8 to 9 times the live rate.
+
+`benchmarks/cluster/change_feed.py` repeats that with one retraction for each 1,000 events, and adds a mirror. It has run only beside compilers
+(load 75 to 150), on tmpfs, with four shards and 8 to 10 s a run. So the ack p99 of the load alone ranged from 34 ms to 3 s, and the cost of a consumer is unknown.
+
+| run | lag p99 | the source's ack p99 in the same runs |
+|---|---|---|
+| consumer, five runs | 43 ms, 0.5 s, 3.9 s, 5.1 s, 6.2 s | 21 ms, 0.5 s, 1.3 s, 0.9 s, 5.2 s |
+| mirror, three runs | 1.3 s, 1.5 s, 8.5 s | 0.9 s, 0.9 s, 4.3 s |
+
+The exports of the mirror and its source were equal after each run. One consumer read from `oldest` at 244,000 and 274,000 changes a second, about six times the
+live rate. One mirror copied 54,000 and 64,000 events a second, so a larger load needs several, with `--partition`.

@@ -36,3 +36,7 @@ those that the generator's rule gives.
 
 The one node that was checked peaked at 88 MB. Building each winner's whole row is probably most of the first figure; a
 query that names few fields could keep only those. Not profiled.
+
+`benchmarks/cluster/latest_queries.py` compares every returned row with SQLite's. For 10 million shipments with one to three random
+events each, on 2 x 3 nodes, both answers were equal, and no node exceeded 113 MiB. That single run was at a load average of 150 to 200 on 32 cores:
+187,032 shipments of one customer in exception took 24 s, and 2,116,879 without a recent scan 132 s.

@@ -33,6 +33,10 @@ As messages in the topology, each creation would log and send over 1 MB, a check
 request limit, and each of the many copies of a topology would allocate for every key. So the keys are packed into 256 buckets. A record, a delta and a checkpoint page
 carry one bucket, and a recovery writes a record for each. A node still stores and copies all of them at each change of the topology.
 
+The first test with 100 concurrent creations never finished. Each takes a record, and those that had waited 600 ms counted as a failure of etcd, so
+the coordinators kept taking over from each other. Key changes now wait in an admission queue, one at a time. 10,000 creations, a restart and a recovery then took
+111 s on a busy machine, on tmpfs.
+
 Keys that carry their own signed limit would need no storage, but could not be listed, and would change the key's format. Not built.
 
 ## The test

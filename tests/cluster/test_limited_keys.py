@@ -119,6 +119,20 @@ def read_pages(api, path, parameters, body):
         parameters = parameters | {"cursor": cursors[-1]}
 
 
+def compare_reads(api, reference_api, request):
+    def remove_warnings(pages):
+        return [(code, re.sub(rb',"warnings":\[.*\]', b"", body)) for code, body in pages]
+
+    def read_equal_pages():
+        pages, cursors = read_pages(api, *request)
+        expected_pages, _ = read_pages(reference_api, *request)
+        assert remove_warnings(pages) == remove_warnings(expected_pages), request
+        return pages == expected_pages and (pages, cursors)
+
+    # A node omits the warnings if their search takes over a second.
+    return wait_until(read_equal_pages, f"equal warnings for {request}")
+
+
 def create_key(cluster, **members):
     return cluster.get_api().run_query("/v1/keys", {"role": "read", **members})
 
@@ -149,9 +163,7 @@ def test_every_read_equals_that_of_the_visible_events(cluster, new_cluster):
         retract_events(cluster.get_api(), [event for event in events[::9] if not is_visible(event)])
         reference_api.save_events(list(map(project_event, filter(is_visible, events))))
         for _ in range(150):
-            request = draw_request(rng)
-            pages, cursors = read_pages(api, *request)
-            assert pages == read_pages(reference_api, *request)[0], request
+            pages, cursors = compare_reads(api, reference_api, draw_request(rng))
             status_codes.append(pages[0][0])
             cursor_sizes.update(map(len, cursors))
     assert status_codes.count(200) > 200

@@ -11,6 +11,7 @@
 #include "gateway/json/change_json.h"
 #include "gateway/partition.h"
 #include "gateway/read_request.h"
+#include "manifest/api_keys.h"
 #include "query/change_page.h"
 #include "router/response_rows.h"
 

@@ -82,7 +82,7 @@ class ChangeMembers {
 
   StatusOr<int64_t> TakeTime(Member member) {
     ASSIGN_OR_RETURN(const std::string_view text, TakeText(member));
-    const StatusOr<int64_t> time_us = ParseTimestamp(text);
+    StatusOr<int64_t> time_us = ParseTimestamp(text);
     if (time_us.ok()) return time_us;
     return AddContext(time_us.status(), "member " + QuoteText(kMemberNames[member]));
   }
