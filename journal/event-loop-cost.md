@@ -122,6 +122,9 @@ and prefetching of freed blocks" has the variants of the allocator.
 | [profile-guided optimization](compiler-profile.md) | -6.7%, -7.0%, -7.1% | yes |
 | the eight newest timers in an array | -0.4%, -0.8%, -0.4% | yes |
 | inline checksums up to 8 KiB, no clock around a cached read, and one allocation for a response's row views | -1.0%, -0.2%, -0.6% | yes |
+| padding the code to whole huge pages | -0.4%, +0.3%, -0.6% | yes, see below |
+| after a wake-up, prefetching the last four freed blocks of each size; the same as a binary of its own | -0.6%, -0.9%, -0.9%; -2.1%, -0.9%, -1.3% | |
+| prefetching the last 64 freed blocks; allocating and freeing one block of each size | -0.6%, -0.8%, -0.6%; +1.0%, +0.2%, 0.0% | |
 | a hedge after 40 ms, which bounds the gain of a timer with slack | -0.6%, -0.6%, -1.2% | |
 | static libstdc++, Abseil and gRPC† | -1.4%, -1.2% | |
 | a bump allocator for blocks of up to 1 KiB, which prefetches ahead† | -2.1%, -2.2% | |
@@ -130,7 +133,31 @@ and prefetching of freed blocks" has the variants of the allocator.
 | a timeout of `epoll_pwait2` instead of the timerfd, only for deadlines within 10 ms† | +0.9% | |
 
 The rows with a dagger ran beside compilers. The bump allocator is only a bound: each long-lived object pins a chunk of 4 KiB, so
-a node with 20,000 parts would lose the gain or the memory.
+a node with 20,000 parts would lose the gain or the memory. Prefetching gains about 1%, but has to intercept `operator delete`
+with a linker option; that commit has it complete. The padding's gain is within the noise. It stays because one build had two thirds
+of its hot functions in the last, partial huge page, and so on small pages; that build was not compared on a quiet machine.
+
+### Result
+
+Commit 2283dbf6 and release 3 ran alternately on a quiet 32-core machine, under an independent driver, with every answer and the final
+count checked. The runs took 20 s at 48 x 3, 12 s at twice the load and 8 s at 4 x 3, so **they omit the later merge tiers**. The new build has
+other changes too, and a profile from older code. The host withheld two cores from release 3's first run at 48 x 3. Times are in ms.
+
+| | build | cores | ack p50 | ack p99 | lookup p99 |
+|---|---|---|---|---|---|
+| 48 x 3 | release 3 | 18.9, 17.7, 16.8 | 71, 33, 31 | 258, 49, 47 | 30, 3.9, 3.9 |
+| | new | 14.3, 13.7, 12.9 | 28, 27, 27 | 43, 44, 40 | 3.1, 2.7, 2.6 |
+| | new, routed | 10.7, 10.0, 10.0 | 28, 28, 28 | 44, 42, 43 | 1.9, 1.8, 1.7 |
+| | new, twice the load | 21.1, 20.0, 20.1 | 231, 149, 119 | 1,036, 395, 578 | 905, 270, 83 |
+| 4 x 3 | release 3 | 1.69, 1.47, 1.38 | 9.8, 9.2, 8.8 | 12.9, 11.2, 11.3 | 1.7, 1.5, 1.4 |
+| | new | 1.20, 1.22, 1.10 | 5.8, 5.7, 5.3 | 8.1, 9.2, 7.7 | 1.4, 1.4, 1.3 |
+
+- **The goals for the cores are missed:** 0.77 of release 3's instead of 0.6, and 0.57 instead of 0.45 with routed lookups.
+- **Twice the load is sustained, but misses a p99 of 100 ms.** The driver probably takes most of the remaining cores. An earlier
+  build sustained three times the load with routed lookups, on 19.1 to 19.2 cores and with an ack p99 of 255 to 375.
+- At a fifth of the standard load, an event took 69 us of CPU time at 48 x 3 and 64 us at 160 x 3, in one run of 6 s each.
+- **The high p99 of short routed runs was the driver's.** Its first second had a lookup p99 of 126 to 242 with both releases, and the
+  other seconds 2 to 9. That stall vanished once the driver inherited a large descriptor table, as in the runs above.
 
 ### Wrong guesses
 
