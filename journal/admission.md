@@ -180,3 +180,10 @@ writer and the HTTP and RPC servers. Constants are the named numbers and the row
 **The goal of less code and half the constants is missed.** The clock's scheduling delay replaced the refusals' two estimates,
 and a ticket became a `unique_ptr`. What remains above release 3 is what it lacked: fairness between producers, the bypass for
 light ones, lookup admission and the paused body. The write path's nested timeouts remain too, capped by the caller's deadline.
+
+## Open: a long flood
+
+`waybill bench` against 2 x 3 on two CPUs of a busy machine: 12 clients, 2,000 for 36 s, and 12 again. Two runs made 124,000 and
+140,000 events/s, then 69,000 and 67,000, and then 45,000 and 40,000. Two more, at a load average near 300, reached zero. The idle
+machine's floods lasted only 12 s. A shorter run logged failed merges and degraded replicas, so a guess is a debt of merges,
+which starve at their low priority. The same run with 12 clients throughout would tell that from the growth of the data.
