@@ -99,6 +99,9 @@ behind the others. Three sources of evidence were considered.
   the recovery. Lowering it gives the order that `recover` would have given with the node present, whether or not the
   part had committed. A retry from before the recovery keeps its position.
 
+An entry without a record is an operator's copy, and so committed. The mixed simulator showed that an I/O error on the record
+also counted as that, and a failed attempt then lowered its retry. Only a missing record counts now.
+
 Before finalize no stamp can change. A node repeats its reinsertion at the finalize, and a salvage inserts every row
 and then names the finalize.
 

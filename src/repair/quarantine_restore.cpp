@@ -39,12 +39,9 @@ StatusOr<ReinsertedRows> ReadRows(PartSalvager& salvager) {
   return rows;
 }
 
-// Whether an operator has copied the file into the quarantine, which leaves no record.
-bool IsImported(const QuarantineEntry& entry) { return entry.record.time_us == 0; }
-
 RowOrigin GetRowOrigin(const QuarantineEntry& entry, std::optional<ClusterId> origin,
                        ClusterId cluster_id) {
-  const bool is_foreign = origin ? *origin != cluster_id : IsImported(entry);
+  const bool is_foreign = origin ? *origin != cluster_id : entry.is_imported;
   return is_foreign ? RowOrigin::kOtherCluster : RowOrigin::kThisCluster;
 }
 
@@ -53,7 +50,7 @@ Task<Status> CompareOrder(const QuarantineEntry& entry, PartId id, RowOrigin ori
                           ReinsertedRows rows, const RestoreOptions& options) {
   Status status;
   // Merges read only committed parts.
-  if (options.has_committed || origin == RowOrigin::kOtherCluster || IsImported(entry) ||
+  if (options.has_committed || origin == RowOrigin::kOtherCluster || entry.is_imported ||
       id.GetOrigin() == PartOrigin::kMerge) {
     status = co_await options.order->CompareRows(origin, std::move(rows));
   } else if (entry.record.cause.reason != QuarantineReason::kUncommitted) {
@@ -96,7 +93,7 @@ Task<Status> RestorePart(Runtime& runtime, const QuarantineEntry& entry,
     if (options.order) {
       // The parts that this node has quarantined are from the current history.
       const TieSource source{row_origin,
-                             IsImported(entry) ? options.tie_order : proto::TIE_ORDER_STORED_FIRST};
+                             entry.is_imported ? options.tie_order : proto::TIE_ORDER_STORED_FIRST};
       CO_RETURN_IF_ERROR(co_await ImportBesideTies(*options.order, source, rows));
     }
     const uint64_t old_duplicate_count = counts.duplicate_count;
@@ -183,8 +180,7 @@ Task<StatusOr<RestoreCounts>> RestoreQuarantineEntry(Runtime& runtime, Quarantin
 
 Task<StatusOr<RestoreCounts>> RestorePartCopy(Runtime& runtime, PartCopy copy,
                                               RestoreOptions options, RowWriter write_rows) {
-  const QuarantineEntry entry{.id = copy.path,
-                              .record = {.time_us = runtime.clock.GetWallTimeUs()}};
+  const QuarantineEntry entry{.id = copy.path};
   auto open_copy = [&file_system = runtime.file_system, copy = std::move(copy)] {
     return copy.path.empty() ? PartSalvager::OpenFromMemory(copy.bytes)
                              : PartSalvager::Open(file_system, copy.path);

@@ -168,6 +168,7 @@ Status Quarantine::RemoveEntries(const std::vector<QuarantineEntry>& entries) co
 StatusOr<QuarantineEntry> Quarantine::ReadEntry(std::string_view entry_id,
                                                 uint64_t byte_count) const {
   StatusOr<QuarantineRecord> record = ReadRecord(entry_id);
+  const bool is_imported = absl::IsNotFound(record.status());
   if (IsRecordUnusable(record.status())) {
     const auto part_id = ParsePartId(entry_id.substr(0, entry_id.rfind('-')));
     record = QuarantineRecord{.part_id = part_id.value_or(PartId{}),
@@ -175,7 +176,7 @@ StatusOr<QuarantineEntry> Quarantine::ReadEntry(std::string_view entry_id,
   }
   RETURN_IF_ERROR(record.status());
   return QuarantineEntry{std::string(entry_id), GetPath(entry_id, kDataSuffix), byte_count,
-                         *std::move(record)};
+                         *std::move(record), is_imported};
 }
 
 std::string Quarantine::GetPath(std::string_view entry_id, std::string_view suffix) const {

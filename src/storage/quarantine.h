@@ -38,6 +38,8 @@ struct QuarantineEntry {
   std::string path;  // The file that holds the exact bytes.
   uint64_t byte_count = 0;
   QuarantineRecord record;
+  // An operator has copied the file here, so it has no record, not even an unreadable one.
+  bool is_imported = false;
 };
 
 // A data directory's quarantine, which must exist. Copyable and blocking; callers add one entry at

@@ -220,6 +220,8 @@ TEST_F(StoreRecoveryTest, ListsQuarantineEntryWithDamagedRecord) {
   EXPECT_TRUE(IsQuarantined(part));
   EXPECT_EQ(ListQuarantine().at(0).record.part_id, id);
   EXPECT_EQ(ListQuarantine().at(0).record.cause.reason, QuarantineReason::kUnknown);
+  // A restore would take the rows of an imported part as committed.
+  EXPECT_FALSE(ListQuarantine().at(0).is_imported);
 }
 
 }  // namespace
