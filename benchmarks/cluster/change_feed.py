@@ -130,8 +130,8 @@ def run_beside_mirror(scenario: Scenario) -> Result:
     directory = scenario.directory / f"mirror-{scenario.run_count}"
     with reserve_cluster(directory) as target:
         target.bring_up("--shards", scenario.arguments.shards)
-        command = "mirror", "--source", join_urls(scenario.cluster), "--endpoint", join_urls(target)
-        command += ("--cursor-file", str(directory / "cursor"))
+        command = ["mirror", "--source", join_urls(scenario.cluster)]
+        command += ["--endpoint", join_urls(target), "--cursor-file", str(directory / "cursor")]
         start_time = time.monotonic()
         with start_waybill(directory / "copy", *command, "--once") as mirror:
             mirror.wait_for_exit()

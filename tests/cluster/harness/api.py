@@ -132,7 +132,7 @@ class Api:
         path = build_timeline_path(shipment_id)
         return self.get_response(path, consistency=consistency, **parameters).parse_json()
 
-    def get_latest(self, shipment_ids, **members):
+    def get_latest(self, shipment_ids: list[str], **members: object) -> Any:
         query = {"shipment_ids": shipment_ids, **members}
         response = self.run_query("/v1/shipments/latest", query, consistency="strong")
         return response.parse_json()["latest"]

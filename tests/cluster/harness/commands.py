@@ -98,7 +98,7 @@ def run_on_terminal(*arguments, input_text="", expected_exit_code=0):
 class BackgroundCommand:
     """A running waybill command whose output goes to files."""
 
-    def __init__(self, process, stdout_path, stderr_path):
+    def __init__(self, process: Any, stdout_path: Path, stderr_path: Path) -> None:
         self.process = process
         self.stdout_path = stdout_path
         self.stderr_path = stderr_path
@@ -112,7 +112,7 @@ class BackgroundCommand:
     def is_running(self) -> bool:
         return self.process.poll() is None
 
-    def wait_for_exit(self, expected_exit_code=0):
+    def wait_for_exit(self, expected_exit_code: int = 0) -> None:
         exit_code = self.process.wait(COMMAND_TIMEOUT_SECONDS)
         assert exit_code == expected_exit_code, (
             f"{self.process.args} exited with {exit_code}, expected {expected_exit_code}:\n"

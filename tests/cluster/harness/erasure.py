@@ -1,6 +1,7 @@
 """Erasure requests, and a search for the bytes of erased events."""
 
 import os
+from typing import Any
 
 from harness.api import NDJSON_CONTENT_TYPE, retry_request
 from harness.events import encode_ndjson, make_event, make_shipment_id
@@ -41,5 +42,5 @@ def request_retraction(api, events):
     return retry_request(lambda: api.send_request("POST", "/v1/events/retract", *request))
 
 
-def retract_events(api, events):
+def retract_events(api: Any, events: list[dict[str, Any]]) -> Any:
     return request_retraction(api, events).parse_json()

@@ -3,12 +3,13 @@
 import datetime
 import json
 import uuid
+from typing import Any
 
 START_TIME = datetime.datetime(2026, 3, 5, tzinfo=datetime.UTC)
 TIME_FORMAT = "%Y-%m-%dT%H:%M:%S.%fZ"
 
 
-def format_time(offset_seconds):
+def format_time(offset_seconds: float) -> str:
     """Return START_TIME + offset_seconds as the API renders it."""
     time = START_TIME + datetime.timedelta(seconds=offset_seconds)
     return time.strftime(TIME_FORMAT)
@@ -18,7 +19,7 @@ def make_shipment_id():
     return f"shipment-{uuid.uuid4().hex}"
 
 
-def make_event(shipment_id, offset_seconds=0, **fields):
+def make_event(shipment_id: str, offset_seconds: float = 0, **fields: object) -> dict[str, Any]:
     return {
         "shipment_id": shipment_id,
         "event_time": format_time(offset_seconds),
@@ -33,7 +34,7 @@ def make_timeline(event_count):
     return [make_event(shipment_id, index) for index in range(event_count)]
 
 
-def make_batch(event_count, **fields):
+def make_batch(event_count: int, **fields: object) -> list[dict[str, Any]]:
     """Return one event for each of event_count new shipments, one second apart."""
     return [make_event(make_shipment_id(), index, **fields) for index in range(event_count)]
 
