@@ -64,11 +64,33 @@ a relay that has failed a call already yields for a minute, and a simulated one 
 Rejected on paper: resuming an etcd member without the transfer, and repeating the start with one after a panic. An old copy with an uncommitted
 tail could then commit that tail, if it reaches the index that the leader remembers.
 
-## Not yet measured
+## Result
 
-The changed limit has not run at 24 x 3 on a quiet machine; only the fixed limit above has. Before it, the live p99 at the peak was 215 to 244 ms
-even with the fixed limit, in runs of 21 s, of which the return is a twentieth. With all three racks the machine was close to saturation
-(19 to 20 cores in the nodes, and a p50 that drifted from 22 to 50 ms), so the p99 within twice the standard load's needs fewer cores for the same load.
+Release 3 and commit 3c8403a5 ran alternately on a quiet machine, so these figures are of all changes together. No request failed, and no answer was wrong. Times are in ms.
+
+| 24 x 3 at the peak, 21 s (rack down for 7 s) | release 3 | 3c8403a5 |
+|---|---|---|
+| longest wait of the run | 819, 606, 432 | 358, 248, 276 |
+| at the return | 819, 606, 406 | 256, 248, 276 |
+| backlog's share of its rate | 0.97, 1.0, 1.0 | 1.0, 1.0, 1.0 |
+| live ack p99 | 479, 379, 342 | 195, 176, 207 |
+| the standard load's p99 (20 s) | 27, 25, 24 | 40, 27, 48 |
+| lookup p99 | 647, 158, 116 | 106, 48, 55 |
+| retries | 0, 0, 0 | 108, 26, 184 |
+
+| 48 x 3, standard load: at the fault / at the return | release 3 | 3c8403a5 |
+|---|---|---|
+| rack paused (4 s) | 319/668, 328/375, 373/418 | 305/220, 301/185, 311/217 |
+| rack killed (4 s) | 627/471, 553/367, 578/461 | 264/223, 239/153, 198/162 |
+| node, coordinator or etcd member, paused or killed (2 s), worst | not run | 250/44, 227/58, 242/54 |
+
+Maintenance at 48 x 3, one run, longest wait: roll from release 3 with a replica move at 1 MiB/s 330 (10 s p99 252; steady on release 3: 50), finalize 182, replace 155,
+drain 98, split 113, merge 97, heal and verify 230, backup 81, **index add 958** (10 s p99 758, lookups 1,024). The short phases' 10 s p99 (139-145) overlap.
+The roll's worst second follows the start of a batch of nine nodes. The index stall is untraced: 177 slow commits, all stages slow; my guess is 144 builds starting at once. The roll back was not timed.
+The standard load's p99 at 24 x 3 is above release 3's in all three runs, which is untraced. At the peak the machine is close to saturation, so a p99 within
+twice the standard load's needs fewer cores for the same load.
+
+## Before the change
 
 At 48 x 3 under the standard load, one quiet run each, the longest waits in ms were:
 
@@ -79,5 +101,5 @@ At 48 x 3 under the standard load, one quiet run each, the longest waits in ms w
 | paused, release 3 | 328 | 537 |
 
 At the peak, a kill took 221 to 303 ms in eleven runs of all variants, against 272 in release 3's one. etcd's election, at 100 to 200 ms, explains that spread, so the
-268 against 217 ms of `rack-restart.md` is no established regression. Maintenance at the full load has no quiet run. In the simulator, with relays, a
+268 against 217 ms of `rack-restart.md` is no established regression. In the simulator, with relays, a
 rolling restart and a split stay within 250 ms (`RelayTest`, `DisruptionTest`).
