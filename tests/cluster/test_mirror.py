@@ -2,6 +2,7 @@
 
 import json
 import signal
+import time
 
 import pytest
 
@@ -83,6 +84,7 @@ def test_failover_and_failback(source, target, tmp_path):
     # The source fails before the mirror has these, and their producer sends them to the target.
     late_ties = make_ties(6)
     source_api.save_events(late_ties[:4])
+    time.sleep(1)  # Only their clocks order the writes of two clusters, in steps of 16 ms.
     target_api.save_events(late_ties[:1:-1])
     retract_events(target_api, ties[3:4])
     consumer = Consumer(target_api)
