@@ -100,7 +100,8 @@ behind the others. Three sources of evidence were considered.
   part had committed. A retry from before the recovery keeps its position.
 
 An entry without a record is an operator's copy, and so committed. The mixed simulator showed that an I/O error on the record
-also counted as that, and a failed attempt then lowered its retry. Only a missing record counts now.
+also counted as that, and a failed attempt then lowered its retry. Only a missing record counts now, and a purge syncs the removal of the
+data before it removes the record.
 
 Before finalize no stamp can change. A node repeats its reinsertion at the finalize, and a salvage inserts every row
 and then names the finalize.

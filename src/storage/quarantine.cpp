@@ -158,11 +158,14 @@ StatusOr<QuarantineEntry> Quarantine::FindEntry(std::string_view entry_id) const
 }
 
 Status Quarantine::RemoveEntries(const std::vector<QuarantineEntry>& entries) const {
-  for (const QuarantineEntry& entry : entries) {
-    RETURN_IF_ERROR(RemoveFileIfPresent(*file_system_, GetPath(entry.id, kDataSuffix)));
-    RETURN_IF_ERROR(RemoveFileIfPresent(*file_system_, GetPath(entry.id, kRecordSuffix)));
+  // A data file that outlived its record would count as imported.
+  for (const std::string_view suffix : {kDataSuffix, kRecordSuffix}) {
+    for (const QuarantineEntry& entry : entries) {
+      RETURN_IF_ERROR(RemoveFileIfPresent(*file_system_, GetPath(entry.id, suffix)));
+    }
+    RETURN_IF_ERROR(MarkSyncResult(file_system_->SyncDirectory(directory_)));
   }
-  return MarkSyncResult(file_system_->SyncDirectory(directory_));
+  return OkStatus();
 }
 
 StatusOr<QuarantineEntry> Quarantine::ReadEntry(std::string_view entry_id,

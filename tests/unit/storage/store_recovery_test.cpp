@@ -224,5 +224,18 @@ TEST_F(StoreRecoveryTest, ListsQuarantineEntryWithDamagedRecord) {
   EXPECT_FALSE(ListQuarantine().at(0).is_imported);
 }
 
+TEST_F(StoreRecoveryTest, InterruptedPurgeLeavesNoEntryWithoutItsRecord) {
+  for (int round = 0; round < 60; ++round) {
+    const Quarantine quarantine(disk, "/data", kTestClusterId, FormatVersions());
+    const QuarantineEntry entry = quarantine.AddBytes("bytes", {id, {}, 1}).value();
+    disk.FailMutation(round % 3, absl::UnavailableError("interrupted"));
+    EXPECT_FALSE(quarantine.RemoveEntries({entry}).ok());
+    store.reset();
+    process.LosePower(UnsyncedData::kRandom);
+    OpenStore();
+    for (const QuarantineEntry& remaining : ListQuarantine()) ASSERT_FALSE(remaining.is_imported);
+  }
+}
+
 }  // namespace
 }  // namespace waybill
