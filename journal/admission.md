@@ -187,3 +187,10 @@ light ones, lookup admission and the paused body. The write path's nested timeou
 140,000 events/s, then 69,000 and 67,000, and then 45,000 and 40,000. Two more, at a load average near 300, reached zero. The idle
 machine's floods lasted only 12 s. A shorter run logged failed merges and degraded replicas, so a guess is a debt of merges,
 which starve at their low priority. The same run with 12 clients throughout would tell that from the growth of the data.
+
+## A long flood
+
+The floods above last 12 s. With 2,000 clients of `waybill bench` for 36 s on two CPUs of a quiet machine (commit 8b5e1c2a, one run), the rate was 289,000
+events a second before, 174,000 in the flood's last third, and 105,000 with 12 clients afterwards. It fell to 10,000 in the sixth second, and it had already
+fallen from 360,000 to 146,000 within the 12 s before the flood. One shard's nodes quarantined seven to nine parts each. **This is open.** The fall before
+the flood suggests the merges' backlog or the duplicate check beside it, and not the admission; neither has been traced.

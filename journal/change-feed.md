@@ -69,3 +69,12 @@ So one consumer caught up at 8 to 9 times the live rate.
 
 The exports of the mirror and its source were equal after each run. One consumer read from `oldest` at 244,000 and 274,000 changes a second, about six times the
 live rate. One mirror copied 54,000 and 64,000 events a second, so a larger load needs several, with `--partition`.
+
+On an otherwise idle machine (commit 8b5e1c2a, four shards, 8 s a run), the host withheld several cores from the second mirror on. A timeout ended
+the script before its catch-up.
+
+| run | lag p99, ms | ack p99, ms | lookup p99, ms |
+|---|---|---|---|
+| alone | | 9.6, 8.0, 92 | 1.7, 1.5, 20 |
+| consumer | 39, 51, 264 | 10.0, 9.6, 178 | 1.8, 1.6, 68 |
+| mirror | 52, 229, 589 | 10.2, 68, 246 | 1.7, 26, 103 |

@@ -62,6 +62,9 @@ at a load average near 50 on 32 cores:
 The first row used 1 s of CPU time: version 2.0.2 fetches nothing for a second once its queue is full. The queue now holds up
 to a million records or 256 MiB. `--follow` took 0.59 to 0.74 s, and a mapping of all six fields 1.6 to 1.9 s.
 
+Into a real cluster of four shards on a quiet machine (`kafka_ingest.py`, commit 8b5e1c2a), a file gave 1.27, 1.17 and 1.16 million events
+a second, and the mock cluster 1.03, 1.18 and 1.46 million. Each run takes about a second.
+
 ## Mappings
 
 They run in the command, so the nodes have no new state, and `--dry-run` needs no cluster. A mapped batch keeps its payloads,
