@@ -96,3 +96,10 @@ largest share: 531 files at 20 to 40 s each.
 A secured cluster produced 97 reports, all on coordinators and all inside OpenSSL calls of gRPC, whose
 locks TSan cannot see. Many stacks end in `libcrypto`, so no suppression can select gRPC's calls
 alone. Accesses from OpenSSL are therefore ignored; those of Waybill's own code are still checked.
+
+## Twelve workers
+
+With 20 workers, one run passed these tests, and the next two, on a host that withheld up to a fifth of the CPU time, reached a load average of 300
+with a saturated disk. The load balancers' restarts then timed out, a cancellation came after its operation had ended, and the cluster with ASan fell to
+a twentieth of its offered rate and stayed there. All passed when six ran at a time. The gate now has 12 workers, and no test changed. That
+the cluster with ASan did not recover is probably [the open collapse](admission.md#a-long-flood), which fewer workers do not fix.
