@@ -3,6 +3,7 @@
 import concurrent.futures
 import random
 import re
+import time
 
 import pytest
 import yaml
@@ -23,6 +24,7 @@ VISIBLE_NAMES = {"shipment_id", "event_time", *LIMIT["fields"], "Status", "SIZE"
 HIDDEN_NAMES = ["customer_id", "Customer ID", "site", "weight_kg", "price", "sizes", "", ".box"]
 SHIPMENT_IDS = [f"S{index}" for index in range(12)]
 MAX_PAGE_COUNT = 4
+WARNING_SEARCH_TIMEOUT_SECONDS = 1
 LIMITED_ROUTES = {
     ("get", "/v1/shipments/{id}/events"),
     ("post", "/v1/shipments/latest"),
@@ -120,17 +122,28 @@ def read_pages(api, path, parameters, body):
 
 
 def compare_reads(api, reference_api, request):
+    """Repeat a read only if one side lacks all warnings, and their search can have timed out."""
+
     def remove_warnings(pages):
         return [(code, re.sub(rb',"warnings":\[.*\]', b"", body)) for code, body in pages]
 
-    def read_equal_pages():
-        pages, cursors = read_pages(api, *request)
-        expected_pages, _ = read_pages(reference_api, *request)
-        assert remove_warnings(pages) == remove_warnings(expected_pages), request
-        return pages == expected_pages and (pages, cursors)
+    def time_read(client):
+        start_time = time.monotonic()
+        pages, cursors = read_pages(client, *request)
+        return pages, cursors, time.monotonic() - start_time >= WARNING_SEARCH_TIMEOUT_SECONDS
 
-    # A node omits the warnings if their search takes over a second.
-    return wait_until(read_equal_pages, f"equal warnings for {request}")
+    def read_equal_pages():
+        pages, cursors, is_slow = time_read(api)
+        expected_pages, _, is_reference_slow = time_read(reference_api)
+        if pages != expected_pages and (
+            (is_slow and pages == remove_warnings(expected_pages))
+            or (is_reference_slow and expected_pages == remove_warnings(pages))
+        ):
+            return None
+        assert pages == expected_pages, request
+        return pages, cursors
+
+    return wait_until(read_equal_pages, f"a search for warnings without a timeout for {request}")
 
 
 def create_key(cluster, **members):
