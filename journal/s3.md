@@ -20,9 +20,7 @@ A listing of uploads shows no metadata, so the end of a backup aborts all of the
 backup, whose task gets a retryable error. If the response to a completion is lost, the repetition may get `NoSuchUpload`.
 The object's size cannot show who wrote it, since a repair replaces a file by one of equal size, so each upload carries a token.
 
-**Weaker than a directory.** A deletion cannot make its request depend on its lock. If an operator forces the lock of a
-deletion that is only paused, and a later backup reuses a part of the paused request, that backup loses the part. The
-manual says to end the process first. `If-Match` does not help, because reuse leaves the ETag unchanged.
+A deletion cannot make its request depend on its lock. [part-generations.md](part-generations.md) has the loss that this caused.
 
 ## What S3 documents
 

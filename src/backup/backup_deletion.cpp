@@ -8,6 +8,7 @@
 
 #include "backup/backup_catalog.h"
 #include "backup/backup_locks.h"
+#include "backup/part_generations.h"
 #include "common/hash.h"
 #include "storage/file_operations.h"
 #include "storage/layout.h"
@@ -40,6 +41,7 @@ class Deletion {
     RETURN_IF_ERROR(RemoveUnreferencedFiles(BackupDirectory::kManifestsName, IsManifestFileName));
     RETURN_IF_ERROR(SyncSubdirectory(BackupDirectory::kManifestsName));
 
+    RETURN_IF_ERROR(StartGeneration(directory_, options_.nonce));
     ASSIGN_OR_RETURN(const auto subdirectories, directory_.ListPartSubdirectories());
     for (const std::string& subdirectory : subdirectories) {
       RETURN_IF_ERROR(RemoveUnreferencedFiles(subdirectory, BackupDirectory::IsPartFileName));
@@ -88,8 +90,8 @@ class Deletion {
     for (const proto::BackupManifestReference& reference : references) {
       path_hashes_.insert(ComputeChecksum(directory_.GetManifestPath(name, reference)));
       ASSIGN_OR_RETURN(const auto manifest, directory_.ReadManifest(name, reference));
-      for (const proto::ManifestEntry& entry : manifest.entries()) {
-        path_hashes_.insert(ComputeChecksum(directory_.GetPartPath(FromProto(entry).part)));
+      for (const BackupPart& part : ListParts(manifest)) {
+        path_hashes_.insert(ComputeChecksum(directory_.GetPartPath(part)));
       }
     }
     return OkStatus();
@@ -126,7 +128,7 @@ class Deletion {
       ++result_.removed_file_count;
       result_.removed_byte_count += file.size;
     }
-    // An operator may have broken the lock, and started a backup that reuses the files.
+    // If an operator has broken the lock, the listing may have the files of a later backup.
     return RemoveFilesUnderLock(directory_, options_.nonce, paths);
   }
 

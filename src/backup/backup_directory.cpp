@@ -41,6 +41,10 @@ Status CheckIsEmpty(FileSystem& file_system, const std::string& path) {
 }
 
 Status CheckEntries(const proto::BackupManifest& manifest, HashRange hash_range) {
+  if (!manifest.generations().empty() && manifest.generations_size() != manifest.entries_size()) {
+    return MakeError(StatusCode::kDataLoss, "the manifest has {} generations for {} entries",
+                     manifest.generations_size(), manifest.entries_size());
+  }
   for (const proto::ManifestEntry& message : manifest.entries()) {
     const ManifestEntry entry = FromProto(message);
     if (entry.visible_range.IsEmpty() || !hash_range.Contains(entry.visible_range)) {
@@ -102,9 +106,17 @@ Status CheckCoverage(const proto::BackupDescriptor& descriptor) {
   return MakeError(StatusCode::kDataLoss, "the hash ranges end before {:016x}", *next_hash);
 }
 
-std::vector<PartInfo> ListParts(const proto::BackupManifest& manifest) {
-  std::vector<PartInfo> parts;
-  for (const auto& entry : manifest.entries()) parts.push_back(FromProto(entry).part);
+BackupEntry GetEntry(const proto::BackupManifest& manifest, int index) {
+  return {FromProto(manifest.entries(index)), manifest.cutoff_us(),
+          manifest.generations().empty() ? 0 : manifest.generations(index)};
+}
+
+std::vector<BackupPart> ListParts(const proto::BackupManifest& manifest) {
+  std::vector<BackupPart> parts;
+  parts.reserve(manifest.entries_size());
+  for (int index = 0; index < manifest.entries_size(); ++index) {
+    parts.push_back(GetEntry(manifest, index).GetFile());
+  }
   return parts;
 }
 
@@ -295,18 +307,23 @@ std::string BackupDirectory::GetPartSubdirectory(const PartInfo& info) {
   return fmt::format("{}/{:02x}", kPartsName, GetSubdirectoryNumber(info));
 }
 
-std::string BackupDirectory::GetPartFileName(const PartInfo& info) {
-  return fmt::format("{:016x}-{}", info.checksum, FormatPartFileName(info.id));
+std::string BackupDirectory::GetPartFileName(const BackupPart& part) {
+  const std::string generation =
+      part.generation == 0 ? "" : fmt::format(".{:016x}", part.generation);
+  return fmt::format("{:016x}{}-{}", part.info.checksum, generation,
+                     FormatPartFileName(part.info.id));
 }
 
 bool BackupDirectory::IsPartFileName(std::string_view name) {
   const size_t separator_index = name.find('-');
-  return separator_index != std::string_view::npos && ParseHex64(name.substr(0, separator_index)) &&
+  if (separator_index == std::string_view::npos) return false;
+  const std::string_view prefix = name.substr(0, separator_index);
+  return (ParseHex64(prefix) || MatchesPattern(prefix, "################.################")) &&
          ParsePartFileName(name.substr(separator_index + 1));
 }
 
-std::string BackupDirectory::GetPartPath(const PartInfo& info) const {
-  return GetPath(GetPartSubdirectory(info), GetPartFileName(info));
+std::string BackupDirectory::GetPartPath(const BackupPart& part) const {
+  return GetPath(GetPartSubdirectory(part.info), GetPartFileName(part));
 }
 
 StatusOr<std::vector<std::string>> BackupDirectory::ListPartSubdirectories() const {
@@ -320,24 +337,25 @@ StatusOr<std::vector<std::string>> BackupDirectory::ListPartSubdirectories() con
   return subdirectories;
 }
 
-std::vector<std::vector<PartInfo>> BackupDirectory::GroupPartsForChecks(
-    std::vector<PartInfo> parts) {
+std::vector<std::vector<BackupPart>> BackupDirectory::GroupPartsForChecks(
+    std::vector<BackupPart> parts) {
   // The order of their paths.
-  std::ranges::sort(parts, {}, [](const PartInfo& info) {
-    return std::tuple(GetSubdirectoryNumber(info), info.checksum, info.id);
+  std::ranges::sort(parts, {}, [](const BackupPart& part) {
+    return std::tuple(GetSubdirectoryNumber(part.info), part.info.checksum, part.generation,
+                      part.info.id);
   });
-  std::vector<std::vector<PartInfo>> groups;
-  for (const PartInfo& info : parts) {
+  std::vector<std::vector<BackupPart>> groups;
+  for (const BackupPart& part : parts) {
     if (groups.empty() || groups.back().size() == kMaxPartsPerCheck) groups.emplace_back();
-    groups.back().push_back(info);
+    groups.back().push_back(part);
   }
   return groups;
 }
 
 StatusOr<std::vector<Status>> BackupDirectory::CheckEachPartIsPresent(
-    std::span<const PartInfo> parts) const {
+    std::span<const BackupPart> parts) const {
   std::vector<std::string> paths;
-  for (const PartInfo& info : parts) paths.push_back(GetPartPath(info));
+  for (const BackupPart& part : parts) paths.push_back(GetPartPath(part));
   ASSIGN_OR_RETURN(const BackupStorage::FileSizes sizes, storage_->GetFileSizes(paths));
   std::vector<Status> statuses(parts.size());
   for (size_t index = 0; index < parts.size(); ++index) {
@@ -345,24 +363,24 @@ StatusOr<std::vector<Status>> BackupDirectory::CheckEachPartIsPresent(
       statuses[index] = MakeError(StatusCode::kDataLoss, "part file {} is missing", paths[index]);
     } else if (!sizes[index].ok()) {
       statuses[index] = sizes[index].status();
-    } else if (*sizes[index] != parts[index].byte_count) {
+    } else if (*sizes[index] != parts[index].info.byte_count) {
       statuses[index] = MakeError(StatusCode::kDataLoss, "part file {} has {} bytes, expected {}",
-                                  paths[index], *sizes[index], parts[index].byte_count);
+                                  paths[index], *sizes[index], parts[index].info.byte_count);
     }
   }
   return statuses;
 }
 
-Status BackupDirectory::CheckPartsArePresent(std::span<const PartInfo> parts) const {
+Status BackupDirectory::CheckPartsArePresent(std::span<const BackupPart> parts) const {
   ASSIGN_OR_RETURN(const std::vector<Status> statuses, CheckEachPartIsPresent(parts));
   for (const Status& status : statuses) RETURN_IF_ERROR(status);
   return OkStatus();
 }
 
-std::shared_ptr<const Part> BackupDirectory::OpenPart(const PartInfo& info,
+std::shared_ptr<const Part> BackupDirectory::OpenPart(const BackupPart& part,
                                                       std::shared_ptr<PartCache> cache) const {
-  return Part::OpenFromFile(GetFileSystem(), std::move(cache), GetPartPath(info), cluster_id_,
-                            info);
+  return Part::OpenFromFile(GetFileSystem(), std::move(cache), GetPartPath(part), cluster_id_,
+                            part.info);
 }
 
 std::string BackupDirectory::MakeStagingPrefix(std::string_view name, uint64_t nonce) {

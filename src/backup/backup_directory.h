@@ -24,6 +24,20 @@ bool MatchesPattern(std::string_view text, std::string_view pattern);
 StatusOr<std::vector<DirectoryEntry>> ListFilesIfPresent(FileSystem& file_system,
                                                          const std::string& path);
 
+// The file of a part. See part_generations.h.
+struct BackupPart {
+  PartInfo info;
+  uint64_t generation = 0;
+};
+
+struct BackupEntry {
+  BackupPart GetFile() const { return {entry.part, generation}; }
+
+  ManifestEntry entry;
+  int64_t cutoff_us = kNoCutoff;  // Of its manifest.
+  uint64_t generation = 0;
+};
+
 // Copyable, thread-safe and blocking. A missing or damaged file of a backup is kDataLoss.
 class BackupDirectory {
  public:
@@ -75,20 +89,20 @@ class BackupDirectory {
 
   // Relative to the directory.
   static std::string GetPartSubdirectory(const PartInfo& info);
-  static std::string GetPartFileName(const PartInfo& info);
+  static std::string GetPartFileName(const BackupPart& part);
   static bool IsPartFileName(std::string_view name);
   // Relative to the directory.
   StatusOr<std::vector<std::string>> ListPartSubdirectories() const;
-  std::string GetPartPath(const PartInfo& info) const;
+  std::string GetPartPath(const BackupPart& part) const;
   // Cuts parts into lists whose checks are each short, and take few requests in a bucket.
-  static std::vector<std::vector<PartInfo>> GroupPartsForChecks(std::vector<PartInfo> parts);
+  static std::vector<std::vector<BackupPart>> GroupPartsForChecks(std::vector<BackupPart> parts);
   // Returns a status for each part of such a list, which is OK if it has a file of the right size.
-  StatusOr<std::vector<Status>> CheckEachPartIsPresent(std::span<const PartInfo> parts) const;
+  StatusOr<std::vector<Status>> CheckEachPartIsPresent(std::span<const BackupPart> parts) const;
   // Returns the first error of those.
-  Status CheckPartsArePresent(std::span<const PartInfo> parts) const;
+  Status CheckPartsArePresent(std::span<const BackupPart> parts) const;
   // Performs no I/O. A read of the result keeps its file open.
   std::shared_ptr<const Part> OpenPart(
-      const PartInfo& info,
+      const BackupPart& part,
       std::shared_ptr<PartCache> cache = std::make_shared<PartCache>(PartCacheLimits{})) const;
 
   // Begins the name of each file that one writer stages for a backup.
@@ -119,7 +133,9 @@ StatusOr<uint64_t> ReadRecordFile(FileSystem& file_system, const std::string& pa
 // Fails with kDataLoss unless the ranges ascend and cover every hash once.
 Status CheckCoverage(const proto::BackupDescriptor& descriptor);
 
-std::vector<PartInfo> ListParts(const proto::BackupManifest& manifest);
+// manifest is a result of ReadManifest.
+BackupEntry GetEntry(const proto::BackupManifest& manifest, int index);
+std::vector<BackupPart> ListParts(const proto::BackupManifest& manifest);
 
 void AddToTotals(const proto::BackupManifest& manifest, proto::BackupTotals& totals);
 

@@ -2,13 +2,14 @@
 
 namespace waybill {
 
-BackupPartReader::BackupPartReader(const BackupDirectory& directory, const ManifestEntry& entry)
+BackupPartReader::BackupPartReader(const BackupDirectory& directory, const BackupEntry& entry)
     : file_system_(directory.GetFileSystem()),
-      path_(directory.GetPartPath(entry.part)),
-      entry_(entry),
-      source_(
-          directory.OpenPart(entry.part)->GetPageSource().MakeUncachedCopy(OpenMode::kReadDirect)),
-      cursor_(*source_, entry.visible_range, std::nullopt, kMaxReadAheadBytes) {}
+      path_(directory.GetPartPath(entry.GetFile())),
+      entry_(entry.entry),
+      source_(directory.OpenPart(entry.GetFile())
+                  ->GetPageSource()
+                  .MakeUncachedCopy(OpenMode::kReadDirect)),
+      cursor_(*source_, entry_.visible_range, std::nullopt, kMaxReadAheadBytes) {}
 
 StatusOr<std::span<const StampedRow>> BackupPartReader::ReadNextRows() {
   if (file_error_.ok()) {

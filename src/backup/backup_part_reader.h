@@ -16,7 +16,7 @@ namespace waybill {
 // continues with the blocks that still verify. Blocking.
 class BackupPartReader {
  public:
-  BackupPartReader(const BackupDirectory& directory, const ManifestEntry& entry);
+  BackupPartReader(const BackupDirectory& directory, const BackupEntry& entry);
 
   // Returns no rows at the end. They are valid until the next call. Any error is retryable.
   StatusOr<std::span<const StampedRow>> ReadNextRows();

@@ -49,7 +49,7 @@ StatusOr<RestoreBatch> BackupReader::ReadBatch(const RestoreBatchLimits& limits)
 
 Status BackupReader::OpenNextPart(const RestoreBatchLimits& limits, RestoreBatch& batch) {
   const auto open_part = [this](const BackupEntry& next) {
-    part_.emplace(directory_, next.entry);
+    part_.emplace(directory_, next);
     cutoff_us_ = next.cutoff_us;
   };
   if (!returned_entries_.empty()) {
@@ -87,11 +87,10 @@ StatusOr<std::optional<BackupEntry>> BackupReader::FindNextEntry(std::vector<Sta
       }
     }
     while (manifest_ && position_.entry_index() < uint32_t(manifest_->entries_size())) {
-      ManifestEntry entry = FromProto(manifest_->entries(int(position_.entry_index())));
+      BackupEntry next = GetEntry(*manifest_, int(position_.entry_index()));
+      ManifestEntry& entry = next.entry;
       entry.visible_range = entry.visible_range.Intersect(hash_range_);
-      if (!entry.visible_range.IsEmpty() && selection_.OverlapsTimes(entry)) {
-        return BackupEntry{entry, manifest_->cutoff_us()};
-      }
+      if (!entry.visible_range.IsEmpty() && selection_.OverlapsTimes(entry)) return next;
       position_.set_entry_index(position_.entry_index() + 1);
     }
     manifest_.reset();

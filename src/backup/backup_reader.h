@@ -11,16 +11,12 @@
 
 namespace waybill {
 
-struct BackupEntry {
-  ManifestEntry entry;            // Its visible range is within the reader's.
-  int64_t cutoff_us = kNoCutoff;  // Of its manifest.
-};
-
 using EntryPredicate = std::function<bool(const ManifestEntry&)>;
 
 struct RestoreBatch {
   ReinsertedRows rows;
-  // Those that should_attach has selected. They are not read, and position follows them.
+  // Those that should_attach has selected. They are not read, and position follows them. Their
+  // visible ranges are within the reader's.
   std::vector<BackupEntry> entries;
   // Set if the batch ends with a part: a reader that starts here continues after it.
   std::optional<proto::RestorePosition> position;

@@ -9,9 +9,9 @@ Status BackupTieReader::EraseSharedTies(const TieKey& key, TieVersions& stored_t
     ASSIGN_OR_RETURN(const auto manifest, directory_.ReadManifest(name_, reference));
     hash_range_ = hash_range;
     parts_.clear();
-    for (const proto::ManifestEntry& message : manifest.entries()) {
-      const ManifestEntry entry = FromProto(message);
-      parts_.push_back({directory_.OpenPart(entry.part, cache_), entry.visible_range});
+    for (int index = 0; index < manifest.entries_size(); ++index) {
+      const BackupEntry entry = GetEntry(manifest, index);
+      parts_.push_back({directory_.OpenPart(entry.GetFile(), cache_), entry.entry.visible_range});
     }
   }
   for (const VisiblePart& part : parts_) {

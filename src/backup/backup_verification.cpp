@@ -20,12 +20,12 @@ struct Verifier {
 
   Task<> VerifyParts(const proto::BackupManifest& manifest, int& next_index) {
     while (transient_error.ok() && next_index < manifest.entries_size()) {
-      const PartInfo info = FromProto(manifest.entries(next_index++)).part;
-      AddResult(co_await RunOnWorker(workers, Lane::kBackup, [part = directory.OpenPart(info)] {
+      const BackupPart file = GetEntry(manifest, next_index++).GetFile();
+      AddResult(co_await RunOnWorker(workers, Lane::kBackup, [part = directory.OpenPart(file)] {
         return part->VerifyChecksums(OpenMode::kReadDirect);
       }));
       ++result.checked_part_count;
-      result.checked_byte_count += info.byte_count;
+      result.checked_byte_count += file.info.byte_count;
       on_progress(result);
     }
   }

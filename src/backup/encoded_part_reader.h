@@ -12,8 +12,8 @@ namespace waybill {
 // open, so that a bucket can read ahead. Blocking, except for the constructor.
 class EncodedPartReader {
  public:
-  EncodedPartReader(const BackupDirectory& directory, const PartInfo& info)
-      : source_(directory.OpenPart(info)->GetPageSource().MakeUncachedCopy(OpenMode::kReadDirect)) {
+  EncodedPartReader(const BackupDirectory& directory, const BackupPart& part)
+      : source_(directory.OpenPart(part)->GetPageSource().MakeUncachedCopy(OpenMode::kReadDirect)) {
   }
 
   // As Part::ReadEncodedIndex.

@@ -116,7 +116,7 @@ Task<StatusOr<std::shared_ptr<DownloadedParts>>> DownloadEntry(const BackupTaskC
   CO_ASSIGN_OR_RETURN(const auto reservation,
                       node.store.GetDiskSpace().ReserveBytes(2 * byte_count));
   const auto source =
-      context.worker.MakeShared<EncodedPartReader>(context.directory, entry.entry.part);
+      context.worker.MakeShared<EncodedPartReader>(context.directory, entry.GetFile());
   CO_ASSIGN_OR_RETURN(std::string index,
                       co_await context.worker.RunJob([source] { return source->ReadIndex(); }));
   // Its destructor removes files, which must not block the event loop.

@@ -43,20 +43,21 @@ class ChunkVerifier {
 // Blocking. Its staged file has a name of its own, because several nodes may copy one part at once.
 class StagedPart {
  public:
-  StagedPart(BackupDirectory directory, std::string backup_name, const PartInfo& info,
+  StagedPart(BackupDirectory directory, std::string backup_name, const BackupPart& part,
              uint64_t nonce)
       : directory_(std::move(directory)),
         backup_name_(std::move(backup_name)),
-        info_(info),
+        info_(part.info),
+        target_path_(directory_.GetPartPath(part)),
         staged_name_(fmt::format("{}{}{}", BackupDirectory::MakeStagingPrefix(backup_name_, nonce),
-                                 FormatPartFileName(info.id), kPartialSuffix)) {}
+                                 FormatPartFileName(info_.id), kPartialSuffix)) {}
 
   Status OpenFile(std::string_view index) {
     RETURN_IF_ERROR(CheckBackupLock(directory_, backup_name_));
     RETURN_IF_ERROR(verifier_.LoadIndex(index, {directory_.GetClusterId(), info_}));
-    ASSIGN_OR_RETURN(file_, directory_.GetStorage().StageFile(
-                                directory_.GetPath(BackupDirectory::kStagingName, staged_name_),
-                                directory_.GetPartPath(info_)));
+    ASSIGN_OR_RETURN(
+        file_, directory_.GetStorage().StageFile(
+                   directory_.GetPath(BackupDirectory::kStagingName, staged_name_), target_path_));
     return OkStatus();
   }
 
@@ -77,6 +78,7 @@ class StagedPart {
   const BackupDirectory directory_;
   const std::string backup_name_;
   const PartInfo info_;
+  const std::string target_path_;
   const std::string staged_name_;
   ChunkVerifier verifier_;
   std::unique_ptr<StagedFile> file_;
@@ -85,8 +87,8 @@ class StagedPart {
 // Verifies a part's file in the backup directory, a chunk at a time. Blocking.
 class PartFileVerifier {
  public:
-  PartFileVerifier(const BackupDirectory& directory, const PartInfo& info)
-      : reader_(directory, info), description_{directory.GetClusterId(), info} {}
+  PartFileVerifier(const BackupDirectory& directory, const BackupPart& part)
+      : reader_(directory, part), description_{directory.GetClusterId(), part.info} {}
 
   Status VerifyIndex() {
     ASSIGN_OR_RETURN(const std::string index, reader_.ReadIndex());
@@ -125,8 +127,9 @@ Task<Status> CopyBytes(const BackupTaskContext& context, const std::shared_ptr<c
 
 }  // namespace
 
-Task<StatusOr<bool>> HasIntactPart(const BackupTaskContext& context, PartInfo info) {
-  const auto verifier = context.worker.MakeShared<PartFileVerifier>(context.directory, info);
+Task<StatusOr<bool>> HasIntactPart(const BackupTaskContext& context, BackupPart file) {
+  const PartInfo& info = file.info;
+  const auto verifier = context.worker.MakeShared<PartFileVerifier>(context.directory, file);
   Status status = co_await context.worker.RunJob([verifier] { return verifier->VerifyIndex(); });
   for (uint64_t offset = 0; status.ok() && offset < info.byte_count; offset += kChunkBytes) {
     const uint64_t size = std::min(kChunkBytes, info.byte_count - offset);
@@ -135,17 +138,17 @@ Task<StatusOr<bool>> HasIntactPart(const BackupTaskContext& context, PartInfo in
         [verifier, size] { return verifier->VerifyNextChunk(size); });
     if (status.ok()) continue;
     LogWarning("cannot reuse a part of an earlier backup",
-               {{"path", context.directory.GetPartPath(info)}, {"error", status}});
+               {{"path", context.directory.GetPartPath(file)}, {"error", status}});
   }
   if (IsRetryable(status)) co_return status;
   co_return status.ok();
 }
 
 Task<Status> UploadPart(const BackupTaskContext& context, std::shared_ptr<const Part> part,
-                        std::function<void(uint64_t)> on_chunk) {
+                        uint64_t generation, std::function<void(uint64_t)> on_chunk) {
   const PartInfo& info = part->GetInfo();
-  const auto staged = context.worker.MakeShared<StagedPart>(context.directory, context.name, info,
-                                                            context.node.runtime.random());
+  const auto staged = context.worker.MakeShared<StagedPart>(
+      context.directory, context.name, BackupPart{info, generation}, context.node.runtime.random());
   const auto read_index = [](const Part& source) {
     return source.ReadEncodedIndex(OpenMode::kReadDirect);
   };

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "backup/backup_locks.h"
+#include "backup/part_generations.h"
 #include "backup/part_upload.h"
 #include "backup/recorded_erasures.h"
 #include "manifest/pending_parts.h"
@@ -37,6 +38,12 @@ class RangeBackup {
 
   Task<Status> Run(bool should_verify_all) {
     if (has_schedule_ && !should_verify_all) CO_RETURN_IF_ERROR(co_await LoadSchedule());
+    if (context_.node.topology->HasFeature(kPartGenerationFeature)) {
+      const auto load = [directory = context_.directory, hash_range = hash_range_] {
+        return PartGenerations::Load(directory, hash_range);
+      };
+      CO_ASSIGN_OR_RETURN(generations_, co_await context_.worker.RunJob(load));
+    }
     proto::ReadOptions options;
     options.set_consistency(proto::CONSISTENCY_STRONG);
     CO_RETURN_IF_ERROR(co_await context_.replicas.WaitUntilFresh(hash_range_, options));
@@ -151,8 +158,9 @@ class RangeBackup {
     version_ = snapshot.version;
     queue_.clear();
     for (const LivePart* live_part : snapshot.parts) {
-      ManifestEntry& entry = entries_.emplace_back(live_part->entry);
+      ManifestEntry entry = live_part->entry;
       entry.visible_range = entry.visible_range.Intersect(hash_range_);
+      entries_.push_back({entry, cutoff_us_, generations_.SelectFile(entry.part).generation});
       if (origins_.contains(entry.part.id)) continue;
       std::shared_ptr<const Part> part = live_part->stored->part;
       // A pin would hold a segment, and memory that counts against new writes.
@@ -179,9 +187,11 @@ class RangeBackup {
 
   // Those of queue_ that have a file of the right size, and no known damage.
   Task<StatusOr<std::deque<QueuedPart>>> ListPresentParts() {
-    std::vector<PartInfo> candidates;
+    std::vector<BackupPart> candidates;
     for (const QueuedPart& part : queue_) {
-      if (!damaged_parts_.contains(part.info.id)) candidates.push_back(part.info);
+      if (!damaged_parts_.contains(part.info.id)) {
+        candidates.push_back(generations_.SelectFile(part.info));
+      }
     }
     std::deque<QueuedPart> present_parts;
     for (const auto& parts : BackupDirectory::GroupPartsForChecks(std::move(candidates))) {
@@ -190,7 +200,7 @@ class RangeBackup {
                             return directory.CheckEachPartIsPresent(parts);
                           }));
       for (size_t index = 0; index < parts.size(); ++index) {
-        if (statuses[index].ok()) present_parts.push_back({parts[index]});
+        if (statuses[index].ok()) present_parts.push_back({parts[index].info});
       }
     }
     co_return present_parts;
@@ -224,7 +234,8 @@ class RangeBackup {
 
   Task<Status> ReusePartIfIntact(QueuedPart part) {
     if (schedule_.SelectPart(part.info)) {
-      CO_ASSIGN_OR_RETURN(const bool is_intact, co_await HasIntactPart(context_, part.info));
+      CO_ASSIGN_OR_RETURN(const bool is_intact,
+                          co_await HasIntactPart(context_, generations_.SelectFile(part.info)));
       if (!is_intact) {
         damaged_parts_.insert(part.info.id);
         co_return OkStatus();
@@ -250,8 +261,9 @@ class RangeBackup {
       part.pinned_part = live_part->stored->part;
     }
     proto::BackupCounts& counts = *response_.mutable_counts();
-    CO_RETURN_IF_ERROR(
-        co_await UploadPart(context_, std::move(part.pinned_part), [&](uint64_t byte_count) {
+    const uint64_t generation = generations_.SelectFile(part.info).generation;
+    CO_RETURN_IF_ERROR(co_await UploadPart(
+        context_, std::move(part.pinned_part), generation, [&](uint64_t byte_count) {
           counts.set_copied_byte_count(counts.copied_byte_count() + byte_count);
           ReduceRemainingBytes(byte_count);
         }));
@@ -270,16 +282,18 @@ class RangeBackup {
   // Reads only the index of a part that the hash range or the time range cuts.
   Task<StatusOr<uint64_t>> CountRows(TimeRange time_range) {
     uint64_t row_count = 0;
-    for (const ManifestEntry& entry : entries_) {
+    for (const BackupEntry& backup_entry : entries_) {
+      const ManifestEntry& entry = backup_entry.entry;
       if (entry.IsWhollyVisible() && time_range.Contains(entry.part.time_range)) {
         row_count += entry.part.row_count;
         continue;
       }
-      CO_ASSIGN_OR_RETURN(
-          const uint64_t count,
-          co_await context_.worker.RunJob([directory = context_.directory, entry, time_range] {
-            return directory.OpenPart(entry.part)->CountRows(entry.visible_range, time_range);
-          }));
+      CO_ASSIGN_OR_RETURN(const uint64_t count,
+                          co_await context_.worker.RunJob(
+                              [directory = context_.directory, backup_entry, time_range] {
+                                return directory.OpenPart(backup_entry.GetFile())
+                                    ->CountRows(backup_entry.entry.visible_range, time_range);
+                              }));
       row_count += count;
     }
     co_return row_count;
@@ -293,10 +307,11 @@ class RangeBackup {
     CO_ASSIGN_OR_RETURN(const uint64_t row_count, co_await CountRows({cutoff_us_, kLastEventTime}));
     manifest.set_row_count(row_count);
     proto::BackupCounts& counts = *response_.mutable_counts();
-    for (const ManifestEntry& entry : entries_) {
-      if (origins_.at(entry.part.id) != Origin::kReused) continue;
+    for (const BackupEntry& entry : entries_) {
+      const PartInfo& info = entry.entry.part;
+      if (origins_.at(info.id) != Origin::kReused) continue;
       counts.set_reused_part_count(counts.reused_part_count() + 1);
-      counts.set_reused_byte_count(counts.reused_byte_count() + entry.part.byte_count);
+      counts.set_reused_byte_count(counts.reused_byte_count() + info.byte_count);
     }
     auto write =
         [directory = context_.directory, name = context_.name, manifest,
@@ -306,11 +321,16 @@ class RangeBackup {
       RETURN_IF_ERROR(RecordErasures(directory, name, entries, format_version, nonce));
       // A restore then fills one day after the other, as the merge planner expects. A resumed one
       // inserts where it has attached a part before, so the parts that span days are last.
-      std::ranges::stable_sort(entries, {}, [](const ManifestEntry& entry) {
-        const TimeRange times = entry.part.time_range;
+      std::ranges::stable_sort(entries, {}, [](const BackupEntry& entry) {
+        const TimeRange times = entry.entry.part.time_range;
         return std::pair(GetDay(times.first) != GetDay(times.last), times);
       });
-      for (const ManifestEntry& entry : entries) ToProto(entry, manifest.add_entries());
+      const bool has_generations = std::ranges::any_of(
+          entries, [](const BackupEntry& entry) { return entry.generation != 0; });
+      for (const BackupEntry& entry : entries) {
+        ToProto(entry.entry, manifest.add_entries());
+        if (has_generations) manifest.add_generations(entry.generation);
+      }
       return PublishManifest(directory, name, manifest, format_version, nonce);
     };
     CO_ASSIGN_OR_RETURN(const uint64_t checksum, co_await context_.worker.RunJob(std::move(write)));
@@ -324,6 +344,7 @@ class RangeBackup {
   const HashRange hash_range_;
   const bool has_schedule_ = context_.node.topology->HasFeature(kVerificationScheduleFeature);
   VerificationSchedule schedule_;
+  PartGenerations generations_;
   absl::flat_hash_set<PartId> damaged_parts_;  // In the directory.
   LogIndex start_version_ = 0;
   bool had_pending_parts_ = false;  // At start_version_.
@@ -333,7 +354,7 @@ class RangeBackup {
   // The snapshot.
   LogIndex version_ = 0;
   int64_t cutoff_us_ = kNoCutoff;
-  std::vector<ManifestEntry> entries_;
+  std::vector<BackupEntry> entries_;
 };
 
 }  // namespace

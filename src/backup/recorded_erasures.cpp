@@ -57,10 +57,10 @@ std::vector<Status> VisitRecordedErasures(const BackupDirectory& directory, Hash
 }
 
 // Omits the rows of kind kReorder, which the backup has applied to its parts.
-Status VisitPartErasures(const BackupDirectory& directory, const ManifestEntry& entry,
+Status VisitPartErasures(const BackupDirectory& directory, const BackupEntry& entry,
                          HashRange hash_range, ErasureVisitor visitor) {
-  if (!HasErasureRows(entry.part)) return OkStatus();
-  const VisiblePart part{directory.OpenPart(entry.part), entry.visible_range};
+  if (!HasErasureRows(entry.entry.part)) return OkStatus();
+  const VisiblePart part{directory.OpenPart(entry.GetFile()), entry.entry.visible_range};
   const auto visit_row = [&](RowView row) {
     const std::optional<Erasure> erasure = ParseErasureRow(row);
     if (erasure && erasure->kind != Erasure::Kind::kReorder) visitor(row);
@@ -85,11 +85,11 @@ Status PublishErasures(const BackupDirectory& directory, std::string_view name, 
 }  // namespace
 
 Status RecordErasures(const BackupDirectory& directory, std::string_view name,
-                      std::span<const ManifestEntry> entries, uint16_t format_version,
+                      std::span<const BackupEntry> entries, uint16_t format_version,
                       uint64_t nonce) {
   HashRange hash_range = HashRange::MakeEmpty();
-  for (const ManifestEntry& entry : entries) {
-    if (HasErasureRows(entry.part)) hash_range.Include(entry.visible_range);
+  for (const BackupEntry& entry : entries) {
+    if (HasErasureRows(entry.entry.part)) hash_range.Include(entry.entry.visible_range);
   }
   if (hash_range.IsEmpty()) return OkStatus();
   FileSystem& file_system = directory.GetFileSystem();
@@ -107,7 +107,7 @@ Status RecordErasures(const BackupDirectory& directory, std::string_view name,
     if (files.empty() || files.back().size() >= kMaxFileBytes) files.emplace_back();
     files.back() += row.GetBytes();
   };
-  for (const ManifestEntry& entry : entries) {
+  for (const BackupEntry& entry : entries) {
     RETURN_IF_ERROR(VisitPartErasures(directory, entry, hash_range, add_row));
   }
   for (std::string& rows : files) {
@@ -133,8 +133,8 @@ StatusOr<std::string> LoadErasures(const BackupDirectory& directory, std::string
     const StatusOr<proto::BackupManifest> manifest = directory.ReadManifest(name, reference);
     if (IsRetryable(manifest.status())) return manifest.status();
     if (!manifest.ok()) continue;
-    for (const proto::ManifestEntry& entry : manifest->entries()) {
-      Status status = VisitPartErasures(directory, FromProto(entry), hash_range, add_row);
+    for (int index = 0; index < manifest->entries_size(); ++index) {
+      Status status = VisitPartErasures(directory, GetEntry(*manifest, index), hash_range, add_row);
       if (IsRetryable(status)) return status;
     }
   }

@@ -13,7 +13,7 @@ namespace waybill {
 // Records those erasures in the parts of entries that the directory lacks. name is the running
 // backup, which has copied the parts.
 Status RecordErasures(const BackupDirectory& directory, std::string_view name,
-                      std::span<const ManifestEntry> entries, uint16_t format_version,
+                      std::span<const BackupEntry> entries, uint16_t format_version,
                       uint64_t nonce);
 
 // Returns the concatenated rows of the distinct erasures within hash_range: the recorded ones, and

@@ -1,6 +1,7 @@
 """Backups in an S3 bucket, through a proxy that injects faults."""
 
 import collections
+import concurrent.futures
 import itertools
 import os
 import random
@@ -255,6 +256,50 @@ def test_delayed_completion_publishes_nothing_after_a_forced_prune(
     wait_for_operation(source, operation_id, "failed")
     location.wait_until_idle()
     assert not any(map(location.list_keys, ["parts", "manifests", "backups"]))
+
+
+@pytest.mark.parametrize("is_lock_broken", [True, False], ids=["forced_prune", "retried_request"])
+def test_delayed_removal_spares_the_next_backup(target, location, proxy, is_lock_broken):
+    """The next backup needs the parts that the delayed request removes."""
+    save_bulk_events(target)
+    first = run_operation(target, "backup", location.url)["backup"]
+    keys = location.list_keys("parts")
+    is_held, is_released = threading.Event(), threading.Event()
+
+    def hold_first_removal_of_parts(request):
+        if "delete" in request.query and not location.list_keys("manifests"):
+            proxy.choose_fault = lambda request: None
+            is_held.set()
+            if not is_lock_broken:
+                return FAULTS["gateway_error"]
+            is_released.wait(TIMEOUT_SECONDS)
+        return None
+
+    proxy.choose_fault = hold_first_removal_of_parts
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        arguments = "backup", "delete", location.url, first["name"], *location.flags
+        deletion = executor.submit(run_waybill, *arguments, expected_exit_code=None)
+        assert is_held.wait(TIMEOUT_SECONDS)
+        if is_lock_broken:
+            location.run_command("prune", "--force")
+        else:
+            assert deletion.result().returncode == 0
+        assert location.list_keys("parts") == []
+        run_operation(target, "backup", location.url)
+        is_released.set()
+        deletion.result()
+    for key in keys:  # The latest effect that any request of the deletion can have.
+        location.server.call_bucket("DELETE", key)
+    assert location.run_command("verify")["ok"]
+
+    location.run_command("prune")
+    earlier_keys = location.list_keys("parts")
+    third = run_operation(target, "backup", location.url)["backup"]
+    assert third["reused_parts"] > 0
+    assert len(location.list_keys("parts")) == len(earlier_keys) + third["copied_parts"]
+    location.run_command("prune", "--keep=1")
+    restore = run_operation(target, "restore", location.url)["restore"]
+    assert restore["duplicates"] == first["events"]
 
 
 def test_cancelled_backup_leaves_no_upload(source, location):

@@ -75,7 +75,8 @@ class BucketStorage final : public BackupStorage {
     return WriteAndSyncFile(file_system_, lock_path, "");
   }
 
-  // S3 cannot make a removal depend on another object, so the lock is only checked.
+  // S3 cannot make a removal depend on another object, so the lock is only checked. A late
+  // removal is harmless because of part_generations.h.
   StatusOr<bool> RemoveFilesUnderLock(const std::string& lock_path,
                                       std::span<const std::string> paths) override {
     while (!paths.empty()) {

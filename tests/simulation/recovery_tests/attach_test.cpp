@@ -68,7 +68,7 @@ class AttachTest : public OperationFixture {
       const std::string subdirectory =
           directory.GetPath(BackupDirectory::GetPartSubdirectory(info));
       ASSERT_EQ(shared_disk_.CreateDirectories(subdirectory), OkStatus());
-      const auto file = shared_disk_.OpenFile(directory.GetPartPath(info), OpenMode::kWrite);
+      const auto file = shared_disk_.OpenFile(directory.GetPartPath({info}), OpenMode::kWrite);
       ASSERT_EQ((*file)->WriteAt(0, bytes), OkStatus());
     }
     proto::BackupDescriptor descriptor;

@@ -1,6 +1,7 @@
 #include "backup/backup_deletion.h"
 
 #include "backup/backup_locks.h"
+#include "backup/part_generations.h"
 #include "unit/backup/backup_fixture.h"
 
 namespace waybill {
@@ -19,7 +20,7 @@ class BackupDeletionTest : public BackupFixture {
   }
 
   bool HasPart(const ManifestEntry& entry) {
-    return !disk_.GetCachedContents(directory_.GetPartPath(entry.part)).empty();
+    return !disk_.GetCachedContents(directory_.GetPartPath({entry.part})).empty();
   }
   std::vector<std::string> ListAllButLatest() { return ListSurplusBackups(directory_, 1).value(); }
 
@@ -112,7 +113,7 @@ TEST_F(BackupDeletionTest, KeepsTheFilesOfABackupWithADamagedOrMissingDescriptor
 
 TEST_F(BackupDeletionTest, DeletionThatLosesItsLockAtEachStepDamagesNoLaterBackup) {
   const DiskSnapshot snapshot = disk_.TakeSnapshot();
-  const std::string path = directory_.GetPartPath(old_entry_.part);
+  const std::string path = directory_.GetPartPath({old_entry_.part});
   bool is_superseded = true;
   for (uint64_t step = 0; std::exchange(is_superseded, false); ++step) {
     disk_.RestoreSnapshot(snapshot);
@@ -126,6 +127,47 @@ TEST_F(BackupDeletionTest, DeletionThatLosesItsLockAtEachStepDamagesNoLaterBacku
     DeleteBackups(directory_, {.names = {kFirstName}}).IgnoreError();
     if (is_superseded) EXPECT_THAT(ListErrors(kThirdName), IsEmpty()) << "step " << step;
   }
+}
+
+// As in a bucket, the removals of a deletion that ends at any step may take effect at any time.
+TEST_F(BackupDeletionTest, LaterBackupSelectsNoFileThatADeletionRemoves) {
+  const ManifestEntry orphan = StorePart(MakeRows("d", 10));
+  const auto select_path = [&](const ManifestEntry& entry) {
+    return directory_.GetPartPath(PartGenerations::Load(directory_, {})->SelectFile(entry.part));
+  };
+  const DiskSnapshot snapshot = disk_.TakeSnapshot();
+  Status status = absl::UnknownError("");
+  for (uint64_t step = 0; !status.ok(); ++step) {
+    disk_.RestoreSnapshot(snapshot);
+    process_.ArmCrash(step, CrashKind::kPowerLoss);
+    status = DeleteBackups(directory_, {.names = {kSecondName}}).status();
+    process_.DisarmCrash();
+    world_.RunFor(1ms);
+    EXPECT_EQ(select_path(shared_entry_), directory_.GetPartPath({shared_entry_.part}));
+    if (HasPart(new_entry_) && HasPart(orphan)) continue;
+    for (const ManifestEntry& entry : {new_entry_, orphan}) {
+      EXPECT_NE(select_path(entry), directory_.GetPartPath({entry.part})) << "step " << step;
+    }
+  }
+
+  std::set<std::string> removed_paths;
+  for (int count = 0; count < 3; ++count) {
+    const std::string path = select_path(orphan);
+    EXPECT_TRUE(removed_paths.insert(path).second) << path;
+    disk_.OverwriteFile(path, "bytes");
+    EXPECT_EQ(DeleteBackups(directory_, {}).value().removed_file_count, 1);
+  }
+}
+
+TEST_F(BackupDeletionTest, LaterBackupSelectsTheFilesOfAnEarlierOneIfTheLatestIsDamaged) {
+  ASSERT_EQ(DeleteBackups(directory_, {}).status(), OkStatus());
+  const auto descriptor = directory_.ReadDescriptor(kSecondName).value();
+  for (const proto::BackupManifestReference& reference : descriptor.manifests()) {
+    disk_.EraseFile(directory_.GetManifestPath(kSecondName, reference));
+  }
+  const PartGenerations generations = PartGenerations::Load(directory_, {}).value();
+  EXPECT_EQ(generations.SelectFile(shared_entry_.part).generation, 0);
+  EXPECT_NE(generations.SelectFile(new_entry_.part).generation, 0);
 }
 
 TEST_F(BackupDeletionTest, SupersededStepsOfABackupChangeNothing) {
@@ -200,7 +242,7 @@ TEST_F(BackupDeletionTest, KeepsFilesWhoseNamesOnlyResembleItsOwn) {
   const std::string paths[] = {
       directory_.GetPath("manifests", "inventory.manifest"),
       directory_.GetPath("manifests", fmt::format("{}-copy.manifest", kFirstName)),
-      directory_.GetPath("parts/saved", BackupDirectory::GetPartFileName(old_entry_.part)),
+      directory_.GetPath("parts/saved", BackupDirectory::GetPartFileName({old_entry_.part})),
       directory_.GetPath("locks", "tape-backup"),
       directory_.GetPath("staging", fmt::format("{}-notes.txt", kFirstName))};
   for (const std::string& path : paths) disk_.OverwriteFile(path, "text");

@@ -126,15 +126,15 @@ TEST_F(BackupDirectoryTest, VerificationNamesEveryMissingFile) {
   std::vector<ManifestEntry> entries(501);
   for (ManifestEntry& entry : entries) entry = StorePart(MakeRows("a", 1));
   WriteBackup(kFirstName, entries);
-  for (const ManifestEntry& entry : entries) disk_.EraseFile(directory_.GetPartPath(entry.part));
+  for (const ManifestEntry& entry : entries) disk_.EraseFile(directory_.GetPartPath({entry.part}));
   EXPECT_EQ(ListErrors(kFirstName).size(), 2 * entries.size()) << "both manifests list each part";
 }
 
 TEST_F(BackupDirectoryTest, TruncatedPartIsNotPresent) {
   const ManifestEntry entry = StorePart(MakeRows("a", 10));
-  EXPECT_EQ(directory_.CheckPartsArePresent({&entry.part, 1}), OkStatus());
-  disk_.OverwriteFile(directory_.GetPartPath(entry.part), "12345");
-  EXPECT_THAT(directory_.CheckPartsArePresent({&entry.part, 1}), IsError(kDataLoss, "has 5 bytes"));
+  EXPECT_EQ(directory_.CheckPartsArePresent({{{entry.part}}}), OkStatus());
+  disk_.OverwriteFile(directory_.GetPartPath({entry.part}), "12345");
+  EXPECT_THAT(directory_.CheckPartsArePresent({{{entry.part}}}), IsError(kDataLoss, "has 5 bytes"));
 }
 
 TEST_F(BackupDirectoryTest, ClusterThatInitializesAtEachStepOfAnotherHasOneOwner) {

@@ -24,7 +24,7 @@ ManifestEntry BackupFixture::StorePart(const RowList& rows) {
   const PartInfo info = Part::OpenFromMemory(bytes).value()->GetInfo();
   EXPECT_EQ(disk_.CreateDirectories(directory_.GetPath(BackupDirectory::GetPartSubdirectory(info))),
             OkStatus());
-  EXPECT_EQ(WriteAndSyncFile(disk_, directory_.GetPartPath(info), bytes), OkStatus());
+  EXPECT_EQ(WriteAndSyncFile(disk_, directory_.GetPartPath({info}), bytes), OkStatus());
   return MakeEntry(info);
 }
 

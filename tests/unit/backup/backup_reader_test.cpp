@@ -77,7 +77,7 @@ TEST_F(BackupReaderTest, SalvagesADamagedPartAndNamesIt) {
   const RowList rows = MakeRows("b", 20'000);
   const ManifestEntry entry = StorePart(rows);
   descriptor_ = WriteManifests(kFirstName, {entry});
-  const std::string path = directory_.GetPartPath(entry.part);
+  const std::string path = directory_.GetPartPath({entry.part});
   disk_.CorruptByte(path, entry.part.byte_count / 20);
   const Result result = ReadRows({}, {.byte_count = kMiB}).value();
   EXPECT_THAT(result.file_errors, testing::ElementsAre(IsError(StatusCode::kDataLoss, path)));
@@ -94,13 +94,13 @@ TEST_F(BackupReaderTest, SalvagesADamagedPartAndNamesIt) {
 TEST_F(BackupReaderTest, SkipsAndNamesAMissingOrReplacedPart) {
   const ManifestEntry lost_entry = StorePart(MakeRows("b", 50));
   descriptor_ = WriteManifests(kFirstName, {lost_entry, entry_});
-  const std::string path = directory_.GetPartPath(lost_entry.part);
+  const std::string path = directory_.GetPartPath({lost_entry.part});
   const auto expect_other_rows = [&] {
     const Result result = ReadRows({}, {.byte_count = kMiB}).value();
     EXPECT_EQ(result.rows, rows_);
     EXPECT_THAT(result.file_errors, testing::Contains(IsError(StatusCode::kDataLoss, path)));
   };
-  const std::string other_path = directory_.GetPartPath(StorePart(MakeRows("c", 50)).part);
+  const std::string other_path = directory_.GetPartPath({StorePart(MakeRows("c", 50)).part});
   disk_.OverwriteFile(path, std::string(disk_.GetCachedContents(other_path)));
   expect_other_rows();
   disk_.EraseFile(path);
