@@ -12,10 +12,7 @@ namespace waybill {
 struct BackupTaskContext {
   // Waits for the node's transfer pacer.
   Task<> AcquireBytes(uint64_t byte_count) const {
-    TransferPacer& pacer = node.transfers->GetPacer();
-    for (bool is_acquired = false; !is_acquired;) {
-      is_acquired = co_await pacer.AcquireBytes(byte_count, node.GetTime() + 1h);
-    }
+    return node.transfers->GetPacer().WaitForBytes(byte_count);
   }
 
   // The result may be destroyed at the next suspension.

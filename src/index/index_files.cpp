@@ -103,14 +103,12 @@ Task<StatusOr<BuiltRun>> IndexFiles::BuildRun(RunInput input, std::optional<Part
   const auto job =
       std::make_shared<RunJob>(runtime_.file_system, guard_, directory_, kind_, std::move(input));
   while (true) {
-    const TimePoint start_time = runtime_.clock.GetTime();
     const auto run =
         co_await RunOnWorker(runtime_.workers, Lane::kBackground, [job] { return job->RunStep(); });
     failed_part = job->failed_part;
     CO_RETURN_IF_ERROR(run.status());
     if (*run != nullptr) co_return BuiltRun{job->input.number, *run};
-    co_await SleepUntil(runtime_.clock, start_time + std::chrono::duration_cast<Duration>(
-                                                         1.0s * job->cost / bytes_per_second_));
+    co_await pacer_(job->cost);
   }
 }
 

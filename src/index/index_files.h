@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <set>
@@ -34,16 +35,17 @@ struct BuiltRun {
 // The I/O of one index, as paced background jobs. Only the event loop thread may call it.
 class IndexFiles {
  public:
-  // bytes_per_second limits the cost that PostingSource::ReadPostings reports.
+  // Called after each step of a build with its cost, as in PostingSource. The next step awaits it.
+  using Pacer = std::function<Task<>(uint64_t cost)>;
+
   IndexFiles(Runtime& runtime, DiskSpaceMonitor& disk_space, SharedPathGuard guard,
-             std::string directory, std::shared_ptr<const IndexKind> kind,
-             uint64_t bytes_per_second)
+             std::string directory, std::shared_ptr<const IndexKind> kind, Pacer pacer)
       : runtime_(runtime),
         disk_space_(disk_space),
         guard_(std::move(guard)),
         directory_(std::move(directory)),
         kind_(std::move(kind)),
-        bytes_per_second_(bytes_per_second) {}
+        pacer_(std::move(pacer)) {}
 
   const std::string& GetDirectory() const { return directory_; }
 
@@ -63,7 +65,7 @@ class IndexFiles {
   SharedPathGuard guard_;
   std::string directory_;
   std::shared_ptr<const IndexKind> kind_;
-  uint64_t bytes_per_second_;
+  Pacer pacer_;
 };
 
 // Removes the other files of directory. Without kept_names, it removes the directory too.

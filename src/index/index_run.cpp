@@ -12,8 +12,6 @@ namespace {
 // would hold little else at a retention of 400 days.
 constexpr size_t kTargetPageSize = 32 * kKiB;
 constexpr size_t kSequentialReadSize = 512 * kKiB;
-// Merging a posting takes about as long as scanning this many bytes of a part.
-constexpr uint64_t kCostPerPosting = 12;
 
 }  // namespace
 
@@ -25,9 +23,8 @@ class IndexRun::Source final : public PostingSource {
     postings.clear();
     if (next_page_index_ == run_.pages_.size()) return OkStatus();
     const PageReference page = run_.GetPage(next_page_index_++);
-    const Status status = DecodePage(page, postings);
-    cost += page.size + kCostPerPosting * postings.size();
-    return run_.AnnotateError(status);
+    cost += page.size;
+    return run_.AnnotateError(DecodePage(page, postings));
   }
 
  private:

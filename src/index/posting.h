@@ -42,8 +42,10 @@ class PostingSource {
  public:
   virtual ~PostingSource() = default;
 
-  // Replaces postings with the next ones, or with none at the end. Adds the work to cost, in the
-  // bytes of a sequential read that would take as long.
+  // Does a short step of the work that precedes ReadPostings, and returns whether none remains.
+  // Both add their work to cost, in the bytes of a sequential read that would take as long.
+  virtual StatusOr<bool> PreparePostings(uint64_t& /*cost*/) { return true; }
+  // Replaces postings with the next ones, or with none at the end. It completes the preparation.
   virtual Status ReadPostings(std::vector<Posting>& postings, uint64_t& cost) = 0;
 };
 

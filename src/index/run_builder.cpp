@@ -5,22 +5,30 @@
 namespace waybill {
 namespace {
 
-constexpr uint64_t kStepCost = 2 * kMiB;
+// About 2 ms of CPU time. A thread's priority does not protect other processes on its machine.
+constexpr uint64_t kStepCost = 512 * kKiB;
+// Merging a posting takes about as long as scanning this many bytes of a part.
+constexpr uint64_t kCostPerPosting = 12;
 
 }  // namespace
 
 RunBuilder::RunBuilder(std::vector<std::unique_ptr<PostingSource>> sources, ValueFilter filter,
                        IndexRunWriter writer)
     : filter_(std::move(filter)), writer_(std::move(writer)) {
-  for (auto& source : sources) cursors_.push_back({std::move(source)});
+  for (auto& source : sources) {
+    exhausted_indexes_.push_back(cursors_.size());
+    cursors_.push_back({std::move(source)});
+  }
 }
 
 StatusOr<std::optional<IndexRunInfo>> RunBuilder::RunStep(uint64_t& cost) {
   for (const uint64_t end_cost = cost + kStepCost; cost < end_cost;) {
-    if (started_count_ < cursors_.size()) {
-      RETURN_IF_ERROR(PushCursor(started_count_++, cost));
-    } else if (!heap_.empty()) {
-      RETURN_IF_ERROR(WriteNextKey(cost));
+    if (!exhausted_indexes_.empty()) {
+      RETURN_IF_ERROR(RefillCursor(cost));
+    } else if (!heap_.empty() && (values_.empty() || heap_.front().first == key_)) {
+      TakeValues(cost);
+    } else if (!values_.empty()) {
+      RETURN_IF_ERROR(WriteKey());
     } else {
       ASSIGN_OR_RETURN(const IndexRunInfo info, writer_.FinishRun());
       return info;
@@ -29,42 +37,56 @@ StatusOr<std::optional<IndexRunInfo>> RunBuilder::RunStep(uint64_t& cost) {
   return std::nullopt;
 }
 
-Status RunBuilder::PushCursor(size_t cursor_index, uint64_t& cost) {
+Status RunBuilder::RefillCursor(uint64_t& cost) {
+  const size_t cursor_index = exhausted_indexes_.back();
   Cursor& cursor = cursors_[cursor_index];
-  if (cursor.next_index == cursor.postings.size()) {
-    cursor.next_index = 0;
-    RETURN_IF_ERROR(cursor.source->ReadPostings(cursor.postings, cost));
-    if (cursor.postings.empty()) {
-      cursor = {};
-      return OkStatus();
-    }
+  ASSIGN_OR_RETURN(const bool is_prepared, cursor.source->PreparePostings(cost));
+  if (!is_prepared) return OkStatus();
+  exhausted_indexes_.pop_back();
+  cursor.next_index = 0;
+  RETURN_IF_ERROR(cursor.source->ReadPostings(cursor.postings, cost));
+  if (cursor.postings.empty()) {
+    cursor = {};
+  } else {
+    PushCursor(cursor_index);
   }
-  heap_.emplace_back(cursor.postings[cursor.next_index].key, cursor_index);
-  std::push_heap(heap_.begin(), heap_.end(), std::greater());
   return OkStatus();
 }
 
-Status RunBuilder::WriteNextKey(uint64_t& cost) {
-  const uint64_t key = heap_.front().first;
-  values_.clear();
-  while (!heap_.empty() && heap_.front().first == key) {
-    std::pop_heap(heap_.begin(), heap_.end(), std::greater());
-    const size_t cursor_index = heap_.back().second;
-    heap_.pop_back();
-    Cursor& cursor = cursors_[cursor_index];
-    for (size_t& index = cursor.next_index;
-         index < cursor.postings.size() && cursor.postings[index].key == key; ++index) {
-      values_.push_back(cursor.postings[index].value);
-    }
-    RETURN_IF_ERROR(PushCursor(cursor_index, cost));
+void RunBuilder::PushCursor(size_t cursor_index) {
+  const Cursor& cursor = cursors_[cursor_index];
+  heap_.emplace_back(cursor.postings[cursor.next_index].key, cursor_index);
+  std::push_heap(heap_.begin(), heap_.end(), std::greater());
+}
+
+void RunBuilder::TakeValues(uint64_t& cost) {
+  std::pop_heap(heap_.begin(), heap_.end(), std::greater());
+  const auto [key, cursor_index] = heap_.back();
+  heap_.pop_back();
+  key_ = key;
+  Cursor& cursor = cursors_[cursor_index];
+  size_t& index = cursor.next_index;
+  for (; index < cursor.postings.size() && cursor.postings[index].key == key; ++index) {
+    values_.push_back(cursor.postings[index].value);
+    cost += kCostPerPosting;
   }
-  if (!heap_.empty() && heap_.front().first < key) {
-    return MakeCorruptionError("index key {:#x} follows {:#x}", heap_.front().first, key);
+  if (index == cursor.postings.size()) {
+    exhausted_indexes_.push_back(cursor_index);
+  } else {
+    PushCursor(cursor_index);
+  }
+}
+
+Status RunBuilder::WriteKey() {
+  if (!heap_.empty() && heap_.front().first < key_) {
+    return MakeCorruptionError("index key {:#x} follows {:#x}", heap_.front().first, key_);
   }
   filter_(values_);
   std::sort(values_.begin(), values_.end());
   values_.erase(std::unique(values_.begin(), values_.end()), values_.end());
-  return values_.empty() ? OkStatus() : writer_.AddKey(key, values_);
+  if (!values_.empty()) RETURN_IF_ERROR(writer_.AddKey(key_, values_));
+  values_.clear();
+  return OkStatus();
 }
 
 }  // namespace waybill

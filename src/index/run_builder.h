@@ -30,16 +30,20 @@ class RunBuilder {
   // A cursor's next key and its index.
   using HeapEntry = std::pair<uint64_t, size_t>;
 
-  // Reads further postings if the cursor has none left, and adds it to heap_ unless it has ended.
-  Status PushCursor(size_t cursor_index, uint64_t& cost);
-  Status WriteNextKey(uint64_t& cost);
+  // Advances the last of exhausted_indexes_, which joins heap_ once it has postings.
+  Status RefillCursor(uint64_t& cost);
+  void PushCursor(size_t cursor_index);
+  // Appends the postings of the top of heap_ to values_.
+  void TakeValues(uint64_t& cost);
+  Status WriteKey();
 
   std::vector<Cursor> cursors_;
-  size_t started_count_ = 0;
+  std::vector<size_t> exhausted_indexes_;  // Of the cursors whose next key is unknown.
   std::vector<HeapEntry> heap_;
   ValueFilter filter_;
   IndexRunWriter writer_;
-  std::vector<IndexValue> values_;
+  uint64_t key_ = 0;
+  std::vector<IndexValue> values_;  // Of key_, until it is written.
 };
 
 }  // namespace waybill

@@ -1,6 +1,7 @@
 #include "query/field_index.h"
 
 #include <algorithm>
+#include <array>
 #include <deque>
 
 #include "event/json_text.h"
@@ -130,34 +131,51 @@ class ValueHasher {
   std::string buffer_;
 };
 
-// Sorts the postings of some parts in memory, one range of keys at a time.
+// Collects the postings of some parts in memory, in buckets of keys, and yields one bucket at a
+// time.
 class FieldSource final : public PostingSource, private ColumnVisitor {
  public:
   FieldSource(std::string_view field, std::vector<NumberedPart> parts,
               std::optional<PartId>& failed_part)
       : hasher_(field), parts_(std::move(parts)), failed_part_(failed_part) {}
 
-  Status ReadPostings(std::vector<Posting>& postings, uint64_t& cost) override {
-    postings = {};
-    while (postings_.empty() && keys_.first <= kMaxKey) {
-      keys_.last = kMaxKey;
-      for (const NumberedPart& part : parts_) RETURN_IF_ERROR(ScanPart(*part.part, cost));
-      CombinePostings();
-      keys_.first = keys_.last + 1;
+  StatusOr<bool> PreparePostings(uint64_t& cost) override {
+    if (part_index_ < parts_.size()) {
+      RETURN_IF_ERROR(ScanNextBlock(cost));
+      return false;
     }
-    postings.swap(postings_);
+    while (first_bucket_ < end_bucket_ && buckets_[first_bucket_].empty()) ++first_bucket_;
+    if (first_bucket_ < end_bucket_ || end_bucket_ == buckets_.size()) return true;
+    end_bucket_ = buckets_.size();
+    part_index_ = posting_count_ = 0;
+    return false;
+  }
+
+  Status ReadPostings(std::vector<Posting>& postings, uint64_t& cost) override {
+    for (bool is_prepared = false; !is_prepared;) {
+      ASSIGN_OR_RETURN(is_prepared, PreparePostings(cost));
+    }
+    postings.clear();
+    if (first_bucket_ < end_bucket_) postings = std::exchange(buckets_[first_bucket_], {});
+    CombinePostings(postings);
     return OkStatus();
   }
 
  private:
-  static constexpr uint64_t kMaxKey = MakeIndexKey(UINT64_MAX);
+  // Few enough postings share a bucket that its sort stays in the CPU's cache.
+  static constexpr int kBucketBits = 8;
 
-  Status ScanPart(const Part& part, uint64_t& cost) {
-    cost += kCostPerRow * part.GetInfo().row_count;
-    const auto scanner = ColumnScanner::Create(part, {});
-    StatusOr<bool> has_more = true;
-    while (has_more.value_or(false)) has_more = scanner->ScanNextRows(*this);
+  Status ScanNextBlock(uint64_t& cost) {
+    const Part& part = *parts_[part_index_].part;
+    if (!scanner_) scanner_ = ColumnScanner::Create(part, {.should_bypass_page_cache = true});
+    const uint64_t start_cost = scanner_->GetCost();
+    const StatusOr<bool> has_more = scanner_->ScanNextRows(*this);
+    cost += kCostPerRow * (scanner_->GetCost() - start_cost);
     if (!has_more.ok()) failed_part_ = part.GetInfo().id;
+    if (has_more.ok() && !*has_more) {
+      scanner_.reset();
+      ++part_index_;
+    }
     return has_more.status();
   }
 
@@ -167,48 +185,58 @@ class FieldSource final : public PostingSource, private ColumnVisitor {
     hasher_.SkipRepeatedRows(batch, rows);
     hasher_.VisitHashes(batch, rows, [&](uint16_t row_index, uint64_t value_hash) {
       const uint64_t key = MakeIndexKey(value_hash);
-      if (!keys_.Contains(key)) return;
+      const size_t bucket_index = key >> (kIndexKeyBits - kBucketBits);
+      if (bucket_index < first_bucket_ || bucket_index >= end_bucket_) return;
       const IndexValue value{HashShipmentId(shipment_ids.GetValue(row_index)),
                              MakeDayGroup(times[row_index])};
+      std::vector<Posting>& bucket = buckets_[bucket_index];
       // A shipment's rows are adjacent, and mostly repeat their values.
-      if (!postings_.empty() && postings_.back().key == key && postings_.back().value == value) {
-        return;
-      }
-      postings_.push_back({key, value});
-      if (postings_.size() == kMaxBufferedPostingCount) DropHigherKeys();
+      if (!bucket.empty() && bucket.back().key == key && bucket.back().value == value) return;
+      bucket.push_back({key, value});
+      if (++posting_count_ == kMaxBufferedPostingCount) ShrinkBuckets();
     });
   }
 
-  void DropHigherKeys() {
-    CombinePostings();
-    constexpr size_t kKeptCount = kMaxBufferedPostingCount * 3 / 4;
-    if (postings_.size() <= kKeptCount) return;
-    keys_.last = postings_[kKeptCount].key;
-    postings_.erase(std::ranges::upper_bound(postings_, keys_.last, {}, &Posting::key),
-                    postings_.end());
+  // Combines the largest bucket. Unless that halves it, the last one is left to the next scan.
+  void ShrinkBuckets() {
+    auto& largest = *std::ranges::max_element(buckets_, {}, &std::vector<Posting>::size);
+    const size_t initial_size = largest.size();
+    CombinePostings(largest);
+    largest.shrink_to_fit();
+    posting_count_ -= initial_size - largest.size();
+    if (2 * largest.size() <= initial_size) return;
+    for (size_t dropped_count = 0; dropped_count == 0 && end_bucket_ > first_bucket_ + 1;) {
+      dropped_count = std::exchange(buckets_[--end_bucket_], {}).size();
+      posting_count_ -= dropped_count;
+    }
   }
 
-  void CombinePostings() {
-    std::sort(postings_.begin(), postings_.end(),
+  static void CombinePostings(std::vector<Posting>& postings) {
+    std::sort(postings.begin(), postings.end(),
               [](const Posting& left, const Posting& right) { return left.key < right.key; });
     std::vector<IndexValue> values;
     size_t kept_count = 0;
-    for (size_t index = 0; index < postings_.size();) {
-      const uint64_t key = postings_[index].key;
-      for (values.clear(); index < postings_.size() && postings_[index].key == key; ++index) {
-        values.push_back(postings_[index].value);
+    for (size_t index = 0; index < postings.size();) {
+      const uint64_t key = postings[index].key;
+      for (values.clear(); index < postings.size() && postings[index].key == key; ++index) {
+        values.push_back(postings[index].value);
       }
       CombineValues(values);
-      for (const IndexValue& value : values) postings_[kept_count++] = {key, value};
+      for (const IndexValue& value : values) postings[kept_count++] = {key, value};
     }
-    postings_.resize(kept_count);
+    postings.resize(kept_count);
   }
 
   ValueHasher hasher_;
   const std::vector<NumberedPart> parts_;
   std::optional<PartId>& failed_part_;
-  Range<uint64_t> keys_{0, kMaxKey};
-  std::vector<Posting> postings_;
+  size_t part_index_ = 0;
+  std::unique_ptr<ColumnScanner> scanner_;  // Of that part.
+  std::array<std::vector<Posting>, 1 << kBucketBits> buckets_;
+  // The buckets that the current scan fills, and that have not been read yet.
+  size_t first_bucket_ = 0;
+  size_t end_bucket_ = buckets_.size();
+  size_t posting_count_ = 0;  // Of the current scan.
 };
 
 class FieldIndexKind final : public IndexKind {

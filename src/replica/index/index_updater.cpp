@@ -27,9 +27,10 @@ IndexUpdater::IndexUpdater(NodeContext& context, const std::string& name,
                            std::shared_ptr<const IndexKind> kind, IndexSchedule schedule)
     : context_(context),
       schedule_(schedule),
-      index_(IndexFiles(context.runtime, context.store.GetDiskSpace(), context.directory_guard,
-                        JoinPath(JoinPath(context.data_directory, kIndexesDirectoryName), name),
-                        std::move(kind), context.options.index.bytes_per_second)) {
+      index_(IndexFiles(
+          context.runtime, context.store.GetDiskSpace(), context.directory_guard,
+          JoinPath(JoinPath(context.data_directory, kIndexesDirectoryName), name), std::move(kind),
+          [&context](uint64_t cost) { return context.transfers->GetPacer().WaitForBytes(cost); })) {
   tasks_.Spawn(RunUpdates());
 }
 

@@ -63,8 +63,6 @@ struct IndexOptions {
   Duration directory_part_age = 1h;
   // A node with fewer parts to cover needs no shipment directory.
   size_t min_directory_part_count = 8;
-  // Limits the reads of each index's build, which takes 6 hours for 2.5 TB.
-  uint64_t bytes_per_second = 128 * kMiB;
 };
 
 struct ReplicaOptions {

@@ -116,6 +116,12 @@ Task<bool> TransferPacer::AcquireBytes(uint64_t byte_count, TimePoint deadline) 
   co_return true;
 }
 
+Task<> TransferPacer::WaitForBytes(uint64_t byte_count) {
+  for (bool is_acquired = false; !is_acquired;) {
+    is_acquired = co_await AcquireBytes(byte_count, clock_.GetTime() + 1h);
+  }
+}
+
 bool TransferPacer::IsIdle(TimePoint now) const { return update_time_ < now - kIdleDelay; }
 
 bool TransferPacer::IsSteady() const {

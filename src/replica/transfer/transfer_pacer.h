@@ -36,7 +36,7 @@ class LatencyMonitor {
   size_t slow_sample_count_ = 0;
 };
 
-// Limits the rate at which a node handles bulk chunks, for all of its replicas together. The rate
+// Limits the rate of a node's bulk transfers, backups and index builds, all together. The rate
 // rises additively while the node's lookups and syncs are as fast as without a transfer, and
 // otherwise falls multiplicatively, within the cluster's settings. See journal/seeding.md.
 class TransferPacer {
@@ -54,6 +54,8 @@ class TransferPacer {
 
   // Waits, in arrival order, until byte_count bytes may be sent. Returns false at deadline.
   Task<bool> AcquireBytes(uint64_t byte_count, TimePoint deadline);
+  // As AcquireBytes, without a deadline.
+  Task<> WaitForBytes(uint64_t byte_count);
   // In bytes per second.
   double GetRate() const { return rate_; }
 

@@ -26,7 +26,8 @@ class LocalIndexTest : public testing::TestWithParam<uint64_t> {
 
   void Restart() {
     index_.emplace(IndexFiles(process_.GetRuntime(), disk_space_, std::make_shared<PathGuard>(),
-                              kIndexPath, CreateShipmentDirectoryKind(), 128 * kMiB));
+                              kIndexPath, CreateShipmentDirectoryKind(),
+                              [](uint64_t) -> Task<> { co_return; }));
     ASSERT_EQ(world_.RunTask(index_->Load()), OkStatus());
   }
 
