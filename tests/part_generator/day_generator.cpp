@@ -205,7 +205,11 @@ StatusOr<GeneratedDay> GenerateHistoryDay(const DayPlan& plan, const ShipmentHis
   const BenchEventGenerator generator = MakeHistoryGenerator(history);
   const uint64_t first_index = (plan.day - history.first_day) * history.rows_per_day;
   const uint64_t slice_count = std::bit_ceil(1 + history.rows_per_day / kMaxPartRowCount);
-  const auto day_row_count = double(history.rows_per_day);
+  const HashRange shard_range = plan.insert_identity.hash_range;
+  const auto count_rows = [&](HashRange range) {
+    return double(history.rows_per_day) * double(range.last - range.first) / double(UINT64_MAX);
+  };
+  const double day_row_count = count_rows(shard_range);
   GeneratedDay generated;
   PartIdentity identity = plan.insert_identity;
   identity.id.serial |= uint64_t(PartOrigin::kMerge);
@@ -214,7 +218,8 @@ StatusOr<GeneratedDay> GenerateHistoryDay(const DayPlan& plan, const ShipmentHis
     const uint64_t offset_mask = UINT64_MAX / slice_count;
     const uint64_t first_hash = slice_index * (offset_mask + 1);
     identity.id.serial += 2;  // The next sequence number.
-    identity.hash_range = {first_hash, first_hash | offset_mask};
+    identity.hash_range = shard_range.Intersect({first_hash, first_hash | offset_mask});
+    if (identity.hash_range.IsEmpty()) continue;
     std::string rows;
     for (uint64_t index = first_index; index < first_index + history.rows_per_day; ++index) {
       const std::string shipment_id = generator.FormatShipmentId(generator.GetShipment(index));
@@ -224,7 +229,7 @@ StatusOr<GeneratedDay> GenerateHistoryDay(const DayPlan& plan, const ShipmentHis
     }
     PartBuilder builder(identity,
                         ChooseMergeEncoding(identity.format_version,
-                                            {day_row_count / double(slice_count), day_row_count,
+                                            {count_rows(identity.hash_range), day_row_count,
                                              kBytesPerRow * day_row_count, day_row_count}));
     const bool has_clock_order = HasOrderRange(identity.format_version);
     for (const RowView row : SortRows(rows)) {
@@ -239,7 +244,8 @@ StatusOr<GeneratedDay> GenerateHistoryDay(const DayPlan& plan, const ShipmentHis
   return generated;
 }
 
-std::vector<std::string> SampleTimelines(const ShipmentHistory& history, uint64_t sample_count) {
+std::vector<std::string> SampleTimelines(const ShipmentHistory& history, uint64_t sample_count,
+                                         HashRange hash_range) {
   const BenchEventGenerator generator = MakeHistoryGenerator(history);
   const uint64_t row_count = history.day_count * history.rows_per_day;
   std::set<uint64_t> shipments;
@@ -249,6 +255,7 @@ std::vector<std::string> SampleTimelines(const ShipmentHistory& history, uint64_
   std::vector<std::string> timelines;
   GeneratedEvent event;
   for (const uint64_t shipment : shipments) {
+    if (!hash_range.Contains(HashShipmentId(generator.FormatShipmentId(shipment)))) continue;
     std::string rows;
     for (const uint64_t index : generator.ListEventIndexes(shipment)) {
       if (index < row_count) AppendHistoryRow(generator, index, event, rows);

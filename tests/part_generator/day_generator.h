@@ -42,12 +42,14 @@ StatusOr<GeneratedDay> GenerateLargeDay(const DayPlan& plan, uint64_t rows_per_p
 struct ShipmentHistory {
   int64_t first_day = 0;
   uint64_t day_count = 0;
-  uint64_t rows_per_day = 0;
+  uint64_t rows_per_day = 0;  // Of all shards.
 };
 
 // Writes one day of history as merges leave it: in hash slices of up to 128 MiB.
 StatusOr<GeneratedDay> GenerateHistoryDay(const DayPlan& plan, const ShipmentHistory& history);
-// Returns the events of up to sample_count evenly spaced shipments, each as a JSON array.
-std::vector<std::string> SampleTimelines(const ShipmentHistory& history, uint64_t sample_count);
+// Of sample_count evenly spaced shipments, returns the events of those in hash_range, each as a
+// JSON array.
+std::vector<std::string> SampleTimelines(const ShipmentHistory& history, uint64_t sample_count,
+                                         HashRange hash_range);
 
 }  // namespace waybill

@@ -213,12 +213,10 @@ class HistoryLoader {
                                   shape_.history.second};
     auto generations = StartLargeDays(plan, sender);
     if (history.day_count > 0) {
-      if (plan.insert_identity.hash_range != HashRange()) {
-        co_return absl::FailedPreconditionError("--history needs a cluster of one shard");
-      }
       generations = StartHistoryDays(plan, sender, history);
       const uint64_t sample_count = history.day_count * history.rows_per_day / kRowsPerSample;
-      for (const std::string& timeline : SampleTimelines(history, sample_count)) {
+      for (const std::string& timeline :
+           SampleTimelines(history, sample_count, plan.insert_identity.hash_range)) {
         timelines.push_back(Json::parse(timeline));
       }
     }
@@ -255,9 +253,10 @@ class HistoryLoader {
     std::vector<Task<StatusOr<GeneratedDay>>> generations;
     while (plan.day > history.first_day) {
       AdvanceDay(plan, sender, kMaxPartsPerDay);
-      generations.push_back(RunOnWorker(runtime_.workers, Lane::kRead, [plan, history] {
-        return GenerateHistoryDay(plan, history);
-      }));
+      // A lane has 16 threads.
+      const Lane lane = plan.day % 2 == 0 ? Lane::kRead : Lane::kBackground;
+      generations.push_back(RunOnWorker(
+          runtime_.workers, lane, [plan, history] { return GenerateHistoryDay(plan, history); }));
     }
     return generations;
   }
@@ -309,7 +308,7 @@ int main(int argument_count, char** arguments) try {
       ->check(CLI::PositiveNumber);
   shapes
       .add_option("--history", shape.history,
-                  "DAYS ROWS_PER_DAY, up to yesterday, of shipments that live a week")
+                  "DAYS ROWS_PER_DAY of all shards, up to yesterday, of shipments that live a week")
       ->check(CLI::Range(1, 400'000'000));
   shapes.require_option(1);
   CLI11_PARSE(app, argument_count, arguments);
