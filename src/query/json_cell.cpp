@@ -75,7 +75,7 @@ std::optional<std::string> ConvertLocalizedNumber(std::string_view cell, char de
   } else if (is_negative || text.starts_with('+')) {
     text.remove_prefix(1);
   }
-  if (text.empty() || !absl::ascii_isdigit(text.back()) ||
+  if (text.empty() || absl::ascii_isalpha(text.front()) || !absl::ascii_isdigit(text.back()) ||
       (!has_other_sign && ParseJsonNumber(text))) {
     return std::nullopt;
   }
