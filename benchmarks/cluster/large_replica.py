@@ -15,6 +15,7 @@ import gc
 import json
 import os
 import random
+import re
 import shutil
 import statistics
 import threading
@@ -47,6 +48,8 @@ LOOKUP_TIMEOUT_SECONDS = 3
 QUERY_TIMEOUT_MS = 15_000
 INDEX_TIMEOUT_SECONDS = 1800
 FULL_DAY_EVENT_COUNT = 900_000_000
+NODE_SETTINGS = "cache_mib = 16\nscrub_mib_per_second = 0\nslow_commit_ms = 20"
+COMMIT_STAGES = ("check", "queue", "encode", "sync", "coordinator")
 PHASES = ("lookups", "orders", "aggregate", "load", "seed", "restore")
 
 Timeline = list[dict[str, Any]]
@@ -305,12 +308,22 @@ class LargeReplica:
     def create_cold_lookups(self) -> ColdLookups:
         return ColdLookups([api.url for api in self.apis], self.timelines)
 
+    def count_slow_commits(self) -> collections.Counter[str]:
+        """By their longest stage."""
+        counts = collections.Counter[str]()
+        for name in self.nodes:
+            for line in re.findall(".*slow commit.*", self.cluster.read_log(name)):
+                record = json.loads(line)
+                counts[max((record[f"{stage}_ms"], stage) for stage in COMMIT_STAGES)[1]] += 1
+        return counts
+
     def run_load(
         self, name: str, has_cold_lookups: bool, duration_seconds: int, *steps: Step
-    ) -> None:
+    ) -> Result:
         """The cold lookups replace those of the standard load."""
         lookups = self.create_cold_lookups()
         excluded_nodes = self.cluster.list_processes("node").keys() - self.nodes
+        slow_commit_counts = self.count_slow_commits()
         read_count, start_time = self.sum_reads(), time.monotonic()
         with contextlib.ExitStack() as stack:
             if has_cold_lookups:
@@ -334,7 +347,12 @@ class LargeReplica:
             ),
             lookup_p99=lookup_p99_ms,
             failed=f"{writes['failures']}+{lookups.failure_count + result['lookups']['failures']}",
+            **{
+                f"slow_{stage}": count
+                for stage, count in (self.count_slow_commits() - slow_commit_counts).items()
+            },
         )
+        return result
 
     def measure_load(self) -> None:
         self.run_load("standard load", False, self.arguments.duration)
@@ -429,7 +447,7 @@ def run_scenario() -> None:
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(shutil.rmtree, backup_directory, ignore_errors=True)
         with open_scenario(arguments) as scenario:
-            scenario.start_cluster(node_settings="cache_mib = 16\nscrub_mib_per_second = 0")
+            scenario.start_cluster(node_settings=NODE_SETTINGS)
             replica = LargeReplica(scenario)
             if arguments.indexes:
                 replica.build_indexes()
