@@ -1,0 +1,103 @@
+# Where the time goes on separate machines
+
+## Questions
+
+One machine has no network, one disk, and no independent stalls, so it cannot answer these:
+
+1. At 48 x 3 on 144 machines, which phase of a write and of a lookup takes the time, and why is a batch's last shard last?
+2. What is the least time that this network and these processors allow?
+3. Was the earlier loss against release 3 due to the fault in the relays' bypass?
+
+## Method
+
+48 x 3 ran the standard load on 144 virtual machines with 2 shared vCPUs, the least disturbed of 170 some minutes earlier. Three control hosts had
+8 vCPUs, and six drivers 4. The network was tunnelled through a process on each machine. **The hosts withheld 39 to 48 cores**: 2% of a core from the
+quietest tenth of the machines, 17% from the median one, and over 80% from the worst tenth. A machine's share changed within a minute.
+
+Each run is a new cluster, with 15 s after a warm-up of 5 s. Every answer was checked, and every count was exact. The commit "Prototype a sampled
+trace of writes and lookups across machines" records one batch in 8 and one lookup in 32 in each process, with the kernel's receive time. The
+clocks' offsets come from the least delay in each direction, so a one-way time may be off by 0.5 ms. The build is 795adac3, without the
+compiler's profile. Times are in ms.
+
+## The limit
+
+An echo server on the same machines gave a round trip of 1.8 between two quiet ones, and 3.7 until half of 48 had answered 5 KB. A sync took 0.8.
+
+| | how it is counted | limit | measured p50 / p99 | release 3 |
+|---|---|---|---|---|
+| write | Five round trips (client, writer, follower, appender, etcd) of 2; two syncs of 0.8; 2 for the upload, 1 for the parse, 2 for 48 sends | **17** | 111 / 364 | 104 / 316 |
+| with these hosts' stalls | One round trip and the sends become one echo from 48 fixed machines beside the load: 26 to 35 / 101 to 126 | 39 to 48 / 114 to 139 | | |
+| lookup | Two round trips, and 0.1 for the read | **4.1** | 9.0 / 118 | 6.6 / 91 |
+
+Two other runs had 92 / 381 and 68 / 372 for a write, and 7.2 / 86 and 5.7 / 58 for a lookup.
+
+## A write, before any change
+
+Time counts from the request's first byte at the gateway. The first three columns say when half, 90% and the last of a batch's 48 shards had finished
+the phase, for the median batch. The others are mean durations. 1,014 batches.
+
+| phase | half | 90% | last | last, slowest 1% of batches | duration: first 90% of shards | the last shard | it is |
+|---|---|---|---|---|---|---|---|
+| upload | 6.1 | 6.1 | 6.1 | 102 | 12.8 | 12.8 | sending |
+| parse | 7.1 | 7.1 | 7.1 | 104 | 1.2 | 1.2 | computing |
+| to the writer's socket | 10.5 | 12.8 | 25.0 | 159 | 3.6 | 16.5 | sending |
+| in that socket | 10.7 | 14.0 | 31.1 | 163 | 0.2 | 5.2 | waiting for a processor |
+| until the next group | 16.0 | 21.2 | 40.3 | 170 | 4.8 | 9.2 | waiting for a timer |
+| encoding | 16.2 | 21.4 | 40.8 | 173 | 0.2 | 0.7 | computing |
+| two replicas sync | 20.3 | 29.6 | 62.7 | 195 | 4.0 | 24.8 | 0.9 of disk, and sending |
+| to the appender | 22.8 | 32.8 | 68.3 | 211 | 2.4 | 6.5 | sending |
+| until the next append | 25.9 | 36.1 | 71.4 | 212 | 3.2 | 3.1 | waiting for a timer or an append |
+| append | 32.4 | 42.3 | 78.6 | 225 | 6.9 | 7.2 | etcd: a round trip and a sync |
+| back to the writer | 35.2 | 47.4 | 92.1 | 240 | 3.1 | 15.6 | sending |
+| answer at the gateway | 38.7 | 50.7 | **99.3** | 262 | 3.6 | 7.8 | sending |
+
+**The long tail, from 90% to the last shard, is half of a write.** Up to the 90%, a write spends 3% computing, 2% on a replica's disk, 15% in etcd, 18% waiting for
+the two intervals and for processors, and 62% in transit, which includes the stalls of the machines at both ends. The client adds 11, mostly
+its own stalls.
+
+| a machine's time, in cores | Waybill | tunnel | other kernel work | withheld by the host | idle | event loop: running; runnable but waiting | disk busy |
+|---|---|---|---|---|---|---|---|
+| writer, of 2 | 0.18 | 0.19 | 0.26 | 0.31 | 1.06 | 0.17; 0.10 | 13% |
+| follower, of 2 | 0.14 | 0.15 | 0.20 | 0.29 | 1.22 | 0.12; 0.06 | 12% |
+| appender's host, of 8 | 0.77 with etcd | 0.44 | 0.92 | 0.96 | 4.9 | 0.32; 0.05 | 32% |
+
+### Why the last were last
+
+**They were slower machines.** No machine was busy, and the shards have equal work. Four writers were last in 84% of the batches. Their hosts withheld
+0.88 to 1.17 cores, against 0.22 for the median writer. The last shard's largest excess was in the sync for 43% of the batches, and otherwise in a message to its writer. The
+[verdict on slow machines](slow-machines.md) left them their roles: their timers were 1 to 5 ms late on average, far below its margin of 12, but a
+commit wakes such a machine about ten times. In another run the appender stayed on a host that lost 3.4 cores, and an append took 23, while a standby's host lost 0.3.
+
+## A lookup
+
+From the request's arrival at the gateway; 11,937 lookups that went to another node. A lookup has one shard, so the columns are percentiles of each phase.
+
+| phase | p50 | p90 | p99 | mean | mean of the slowest 1% |
+|---|---|---|---|---|---|
+| in the gateway's socket, and parsing | 0.10 | 0.8 | 6.9 | 0.49 | 13.6 |
+| to the replica | 1.01 | 3.3 | 12.5 | 1.77 | 21.9 |
+| in its socket | 0.07 | 0.5 | 2.6 | 0.23 | 0.6 |
+| until it is fresh enough | 0 | 0 | 0.04 | 0.01 | 0 |
+| read | 0.07 | 0.14 | 0.5 | 0.09 | 0.1 |
+| back | 1.03 | 3.5 | 14.2 | 1.87 | 24.5 |
+| in the gateway's socket | 0.09 | 0.7 | 5.7 | 0.44 | 12.6 |
+| all | 2.7 | | 35 | 4.9 | 73 |
+
+A lookup computes for 2% of that time, is in transit for 74%, and waits for a processor for 24%. It used no disk. 14% were also sent to a second replica, so
+slow replicas hardly count: **the slowest lookups are those of stalled gateways**, and only a client can avoid those.
+
+## What did not matter
+
+One cluster switched among the variants every 3 s, three times each. The intervals of one variant differ by up to 40.
+
+| variant | ack p50 | p90 |
+|---|---|---|
+| defaults: a group every 9.6 | 96 | 196 |
+| a group every 4.8 | 126 | 227 |
+| a group every 15 | 93 | 184 |
+| four appends in flight, 2 apart | 99 | 185 |
+| all writers start their groups at the same times | 86 | 176 |
+
+- **The bypass works.** No batch passed a relay. Forced through the relays, a run had 161 / 405, with the slow appender above.
+- **A wrong guess: the lookups' messages slow the writes.** Without lookups, a run had 95 / 270.
+- **A wrong guess: tokens load the appender.** Only 0.5% of the lookups waited for a coordinator, with 165 calls a second.
