@@ -7,6 +7,8 @@ import signal
 import subprocess
 import threading
 
+DETACH_TIMEOUT_SECONDS = 5
+
 
 @contextlib.contextmanager
 def delay_syncs(pids, delay_us, path=None):
@@ -22,6 +24,10 @@ def delay_syncs(pids, delay_us, path=None):
             yield
         finally:
             tracer.terminate()
+            # strace can deadlock if it detaches from a thread that waits for its vfork child.
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                tracer.wait(DETACH_TIMEOUT_SECONDS)
+            tracer.kill()
 
 
 @contextlib.contextmanager
