@@ -1,9 +1,6 @@
 #include "common/hash.h"
 
-#ifdef __x86_64__
-#define XXH_DISPATCH_DISABLE_REPLACE
-#include <xxh_x86dispatch.h>
-#endif
+#include "common/hash_avx2.h"
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
@@ -12,11 +9,10 @@ namespace waybill {
 
 uint64_t ComputeChecksum(std::string_view bytes, uint64_t seed) {
 #ifdef __x86_64__
-  // The inline code uses only SSE2. The library selects the widest vectors of the processor, but
+  // XXH3 uses vectors only above XXH3_MIDSIZE_MAX. The shared library has such a dispatch too, but
   // its pages are cold after a wake-up.
-  constexpr size_t kMinDispatchSize = 8192;
-  if (bytes.size() >= kMinDispatchSize)
-    return XXH3_64bits_withSeed_dispatch(bytes.data(), bytes.size(), seed);
+  if (bytes.size() > XXH3_MIDSIZE_MAX && __builtin_cpu_supports("avx2"))
+    return internal::ComputeChecksumWithAvx2(bytes.data(), bytes.size(), seed);
 #endif
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
