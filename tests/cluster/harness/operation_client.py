@@ -132,11 +132,15 @@ class OperationClient:
         return self.send_request(request).parse_json()["id"]
 
     def send_cancellation(self, operation_id):
-        """Return False if the operation has already finished."""
+        """Return False if the reply shows that the operation had already ended in another way."""
         response = self.api.run_query(f"/v1/operations/{operation_id}/cancel", {})
         self.load.add_note(f"cancel operation {operation_id}: {response.status_code}")
-        assert response.status_code in (200, 400), response.body
-        return response.status_code == 200
+        assert response.status_code == 200, response.body
+        operation = response.parse_json()
+        assert operation["state"] != "running", operation
+        if operation["state"] == "done":
+            assert all(step["done"] for step in operation["steps"]), operation
+        return operation["state"] in ("cancelling", "cancelled")
 
     def get_operation(self, operation_id):
         return self.api.get_response(f"/v1/operations/{operation_id}").parse_json()
