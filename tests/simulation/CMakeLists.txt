@@ -8,10 +8,14 @@ target_link_libraries(simulated_world_test PRIVATE waybill_simulated_world GTest
 add_test(NAME simulated_world_test COMMAND simulated_world_test)
 
 file(GLOB recovery_test_sources CONFIGURE_DEPENDS recovery_tests/*.cpp)
-add_executable(simulated_recovery_test ${recovery_test_sources})
-target_link_libraries(simulated_recovery_test PRIVATE
+add_library(recovery_test_objects OBJECT ${recovery_test_sources})
+target_link_libraries(recovery_test_objects PUBLIC
   waybill_simulated_cluster GTest::gmock GTest::gtest_main)
-waybill_add_sharded_test(simulated_recovery_test 8 test_names)
+waybill_precompile_headers(recovery_test_objects ${CMAKE_CURRENT_SOURCE_DIR}/recovery_tests
+  <gmock/gmock.h> <gtest/gtest.h>)
+add_executable(simulated_recovery_test)
+target_link_libraries(simulated_recovery_test PRIVATE recovery_test_objects)
+waybill_add_sharded_test(simulated_recovery_test 16 test_names)
 
 set(simulator_main simulator_main)
 set(seed_arguments --seed 1 --seeds 1000)
@@ -78,70 +82,37 @@ waybill_add_mutation_test(recreated_download "backup" mutation_no_publish_lock)
 set(seed_arguments --seed 1 --seeds 5000)
 waybill_add_mutation_test(no_segment_path_check "durability")
 
-add_library(cluster_clock_test_objects OBJECT
-  recovery_tests/cluster_clock_test.cpp recovery_tests/recovery_fixture.cpp)
-target_link_libraries(cluster_clock_test_objects PUBLIC
-  waybill_simulated_cluster GTest::gmock GTest::gtest_main)
-foreach(mutation undated_reply undated_heartbeat gateway_time_only unconfirmed_time
-    undetected_stopped_clock)
-  add_executable(cluster_clock_test_${mutation})
-  target_link_libraries(cluster_clock_test_${mutation} PRIVATE
-    mutation_${mutation} cluster_clock_test_objects)
-  add_test(NAME simulator_detects_${mutation}
-    COMMAND cluster_clock_test_${mutation} --gtest_fail_fast --gtest_filter=-*/0)
-  set_tests_properties(simulator_detects_${mutation} PROPERTIES
-    PASS_REGULAR_EXPRESSION "wrong cluster time")
-endforeach()
-
-# Passes only if the mutation makes a read in the named UndecidedPartsTest lack an event.
-function(waybill_add_undecided_parts_mutation_test mutation test_name)
-  add_executable(simulated_recovery_test_${mutation}
-    recovery_tests/recovery_fixture.cpp recovery_tests/undecided_parts_test.cpp)
-  target_link_libraries(simulated_recovery_test_${mutation} PRIVATE
+# Passes only if the mutation makes one of the tests in recovery_tests/<file_name>.cpp that match
+# filter print pattern.
+function(waybill_add_scripted_mutation_test mutation file_name filter pattern)
+  set(executable ${file_name}_${mutation})
+  add_executable(${executable}
+    "$<FILTER:$<TARGET_OBJECTS:recovery_test_objects>,INCLUDE,/(${file_name}|[a-z_]+_fixture)[.]cpp>")
+  target_link_libraries(${executable} PRIVATE
     mutation_${mutation} waybill_simulated_cluster GTest::gmock GTest::gtest_main)
-  set_target_properties(simulated_recovery_test_${mutation} PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
   add_test(NAME simulator_detects_${mutation}
-    COMMAND simulated_recovery_test_${mutation} --gtest_fail_fast --gtest_filter=*.${test_name}/*)
-  set_tests_properties(simulator_detects_${mutation} PROPERTIES
-    PASS_REGULAR_EXPRESSION "a read lacks an acknowledged event")
+    COMMAND ${executable} --gtest_fail_fast --gtest_filter=${filter})
+  set_tests_properties(simulator_detects_${mutation} PROPERTIES PASS_REGULAR_EXPRESSION ${pattern})
 endfunction()
 
-waybill_add_undecided_parts_mutation_test(no_undecided_part_wait OldLogAfterThePowerLossOfASite)
-waybill_add_undecided_parts_mutation_test(no_log_suspicion SuspectLogUnderRunningCoordinators)
-
-add_library(relay_test_objects OBJECT recovery_tests/relay_test.cpp recovery_tests/relay_fixture.cpp)
-target_link_libraries(relay_test_objects PUBLIC waybill_simulated_cluster GTest::gmock GTest::gtest_main)
+foreach(mutation undated_reply undated_heartbeat gateway_time_only unconfirmed_time
+    undetected_stopped_clock)
+  waybill_add_scripted_mutation_test(${mutation} cluster_clock_test -*/0 "wrong cluster time")
+endforeach()
 foreach(mutation first_segment_counts last_segment_wins no_further_receipts no_unknown_relay_outcome)
-  add_executable(relay_test_${mutation})
-  target_link_libraries(relay_test_${mutation} PRIVATE mutation_${mutation} relay_test_objects)
-  add_test(NAME simulator_detects_${mutation}
-    COMMAND relay_test_${mutation} --gtest_fail_fast --gtest_filter=RelayTest.*:*FailedRelayTest.*)
-  set_tests_properties(simulator_detects_${mutation} PROPERTIES PASS_REGULAR_EXPRESSION "wrong (count|order)")
+  waybill_add_scripted_mutation_test(${mutation} relay_test RelayTest.*:*FailedRelayTest.*
+    "wrong (count|order)")
 endforeach()
-
-add_library(attach_test_objects OBJECT recovery_tests/attach_test.cpp
-  recovery_tests/operation_fixture.cpp recovery_tests/recovery_fixture.cpp)
-target_link_libraries(attach_test_objects PUBLIC waybill_simulated_cluster GTest::gmock GTest::gtest_main)
-set_target_properties(attach_test_objects PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 foreach(mutation no_attach_overlap_check no_attach_head no_occupied_ranges)
-  add_executable(attach_test_${mutation})
-  target_link_libraries(attach_test_${mutation} PRIVATE mutation_${mutation} attach_test_objects)
-  add_test(NAME simulator_detects_${mutation}
-    COMMAND attach_test_${mutation} --gtest_fail_fast --gtest_filter=*BesideResends*)
-  set_tests_properties(simulator_detects_${mutation} PROPERTIES
-    PASS_REGULAR_EXPRESSION "a duplicate event")
+  waybill_add_scripted_mutation_test(${mutation} attach_test *BesideResends* "a duplicate event")
 endforeach()
-
-add_library(index_test_objects OBJECT recovery_tests/index_test.cpp
-  recovery_tests/operation_fixture.cpp recovery_tests/recovery_fixture.cpp)
-target_link_libraries(index_test_objects PUBLIC waybill_simulated_cluster GTest::gmock GTest::gtest_main)
-set_target_properties(index_test_objects PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+set(pattern "a read lacks an acknowledged event")
+waybill_add_scripted_mutation_test(no_undecided_part_wait undecided_parts_test
+  *.OldLogAfterThePowerLossOfASite/* ${pattern})
+waybill_add_scripted_mutation_test(no_log_suspicion undecided_parts_test
+  *.SuspectLogUnderRunningCoordinators/* ${pattern})
 foreach(mutation unverified_index no_directory_reset)
-  add_executable(index_test_${mutation})
-  target_link_libraries(index_test_${mutation} PRIVATE mutation_${mutation} index_test_objects)
-  add_test(NAME simulator_detects_${mutation} COMMAND index_test_${mutation} --gtest_fail_fast)
-  set_tests_properties(simulator_detects_${mutation} PROPERTIES
-    PASS_REGULAR_EXPRESSION "a read lacks an acknowledged event")
+  waybill_add_scripted_mutation_test(${mutation} index_test * ${pattern})
 endforeach()
 
 add_subdirectory(mixed_version)
