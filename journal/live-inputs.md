@@ -37,7 +37,8 @@ An error that ends a file's parsing stopped `--follow` at every restart, and a g
 rejects the record's first line, or takes it as the new header, and starts a reader that skips through that line. Counting lines
 also works in a compressed file, where an offset does not. Recovering within `RecordReader` was the other option, but the scan
 for decimal marks has a reader of its own, which would have stayed inside the quote. The command still stops if the columns of
-the later rows are unknown: after a header that does not parse, or a line that ends in a backslash.
+the later rows are unknown: after a header that does not parse, or a line that ends in a backslash that may escape its line end. Both are
+ambiguous input, and the message names the remedy. The second also stopped a command that had `--no-backslash-escapes`, which was a bug.
 
 ## A blocked output
 

@@ -174,6 +174,21 @@ def test_malformed_csv_lines_cost_no_other_row(api, log, rotation_method):
     ]
 
 
+def test_line_that_ends_in_a_backslash_needs_only_its_stated_meaning(api, log):
+    events = [event | {"path": "C:\\"} for event in make_timeline(2)]
+    header, *rows = (
+        "\t".join(map(str, cells)) + "\n" for cells in [events[0], *map(dict.values, events)]
+    )
+    bad_line = 'S1\t"stray\\'
+    log.append_text("".join([header, rows[0], bad_line + "\n", 'S2\tx"\ty\n', rows[1]]))
+    result = run_waybill(*log.arguments, "--endpoint", api.url, expected_exit_code=1)
+    assert "--no-backslash-escapes" in result.stderr
+    with log.follow_file("--no-backslash-escapes", "--rejects", log.rejects_path) as command:
+        wait_for_timeline(api, command, events)
+        stop_command(command)
+    assert log.read_rejects()[0]["record"] == bad_line
+
+
 @pytest.mark.parametrize("is_truncated", [False, True])
 def test_damaged_rotated_file_is_one_rejection(api, log, is_truncated):
     events = make_timeline(4)

@@ -230,7 +230,8 @@ class FollowedLog final : public BatchStream {
     const std::string_view text = reader_->GetIncompleteText();
     const std::string_view line = GetFirstLine(text);
     // After an escaped line end, the next line is only a fragment of a row.
-    if (header == nullptr || !HasLineEnd(text) || line.ends_with('\\')) return error;
+    const bool may_continue = line.ends_with('\\') && dialect_.escapes != CsvEscapes::kNone;
+    if (header == nullptr || !HasLineEnd(text) || may_continue) return error;
     InputDialect dialect = dialect_;
     dialect.format = BatchFormat::kCsv;
     dialect.last_skipped_line = reader_->GetNextLine();
