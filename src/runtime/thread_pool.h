@@ -1,8 +1,8 @@
 // Internal to EventLoop.
 #pragma once
 
-#include <memory>
-#include <mutex>
+#include <list>
+#include <thread>
 #include <vector>
 
 #include "runtime/reactor.h"
@@ -22,34 +22,35 @@ class ThreadPool final : public WorkerPool {
   void SubmitJob(Lane lane, Callback work, Callback on_done) override;
   Task<DurableWriteResult> TryWriteDurably(const std::shared_ptr<File>& file, uint64_t offset,
                                            std::string_view bytes) override;
-
   std::vector<LaneLoad> ListLaneLoads() const;
   // As destruction, but leaves the unfinished jobs of kept_lane to the destructor.
-  void StopOtherLanes(Lane kept_lane);
+  void StopOtherLanes(std::optional<Lane> kept_lane);
 
  private:
-  struct Job {
-    Callback work;
-    Callback on_done;
+  // Each job's work and completion. Threads pass them by splicing, so no capture is moved.
+  using JobList = std::list<std::pair<Callback, Callback>>;
+  struct LaneState {
+    std::vector<std::thread> threads;
+    std::atomic<size_t> unfinished_job_count = 0;
+    std::mutex mutex;
+    std::condition_variable condition;
+    JobList jobs;
+    bool is_stopping = false;
   };
-  class LaneThreads;
 
-  // Gives each lane one thread, and retries while the system refuses one.
-  void StartFirstThreads();
-  // Called on a worker thread.
-  void QueueCompletion(std::unique_ptr<Job> job);
+  void StartThreads();
+  void RunJobs(Lane lane);
+  JobList TakeCompletedJobs();
   void RunCompletions();
 
   Reactor& reactor_;
-  bool has_requested_threads_ = false;
   TimerId retry_timer_;
   ReadPriority read_priority_;
   std::unique_ptr<UringWriter> uring_writer_;  // Created on first use.
-  Notifier completion_notifier_;
+  Notifier completion_notifier_{reactor_, [this] { RunCompletions(); }};
   std::mutex completion_mutex_;
-  std::vector<std::unique_ptr<Job>> completed_jobs_;
-  std::vector<std::unique_ptr<Job>> finishing_jobs_;  // A member, to keep its capacity.
-  std::vector<std::unique_ptr<LaneThreads>> lanes_;
+  JobList completed_jobs_;
+  std::array<LaneState, size_t(Lane::kBackup) + 1> lanes_;
 };
 
 }  // namespace waybill::internal

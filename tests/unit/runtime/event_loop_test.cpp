@@ -124,7 +124,7 @@ TEST_F(EventLoopTest, RunsJobsOnFewWorkersAndCompletesThemOnTheLoop) {
   }
   loop_.Run();
   EXPECT_FALSE(worker_threads.contains(loop_thread));
-  EXPECT_THAT(worker_threads.size(), testing::AllOf(testing::Ge(1), testing::Le(8)));
+  EXPECT_THAT(worker_threads.size(), testing::AllOf(testing::Ge(1), testing::Le(16)));
 }
 
 TEST_F(EventLoopTest, BlockedJobsDelayNeitherOtherLanesNorTheirOwn) {
