@@ -93,4 +93,12 @@ ServerResponse MakeErrorResponse(const Status& error) {
   return MakeErrorResponse(GetHttpStatusCode(error), GetMessage(error));
 }
 
+void SetMinRetryDelay(Duration min_delay, ServerResponse& response) {
+  if (min_delay / 1ms <= kOverloadRetryDelayMs) return;
+  auto document = nlohmann::ordered_json::parse(response.body);
+  document["error"]["retry_after_ms"] = min_delay / 1ms;
+  response.body = MakeJsonResponse(document).body;
+  response.extra_headers = fmt::format("Retry-After: {}\r\n", (min_delay / 1ms + 999) / 1000);
+}
+
 }  // namespace waybill

@@ -95,6 +95,8 @@ ServerResponse MakeErrorResponse(int status_code, std::string_view message);
 ServerResponse MakeErrorResponse(int status_code, std::string_view message,
                                  const nlohmann::ordered_json& other_members);
 ServerResponse MakeErrorResponse(const Status& error);
+// response must be a 429 of MakeErrorResponse.
+void SetMinRetryDelay(Duration min_delay, ServerResponse& response);
 
 constexpr bool IsRetryableStatusCode(int status_code) {
   return status_code == 429 || status_code == 503;

@@ -83,10 +83,7 @@ Task<> HttpSession::RefuseConnection(ServerResponse refusal) {
   connection_->SkipBytes(SIZE_MAX);
   connection_->SetMaxReadSize(SIZE_MAX);
   SetReadingEnabled(true);
-  if (refusal.status_code == 429) {
-    EndStalledUploads();
-    co_await context_.admission.DelayRefusal(request_start_time_);
-  }
+  if (refusal.status_code == 429) co_await PaceRetry(refusal);
   QueueResponse(refusal, false);
   last_activity_time_ = clock_.GetTime();
   const TimePoint final_deadline = last_activity_time_ + kMaxLingerDuration;
@@ -212,12 +209,16 @@ void HttpSession::ReleaseRequestBody() {
   request_.body_reservation = {};
 }
 
-// After a 429 for lack of memory, so that they release theirs before the retry.
-void HttpSession::EndStalledUploads() {
-  if (!parser_ || parser_->GetBodySize() == 0) return;
-  if (clock_.GetTime() < context_.overload_time + kOverloadInterval) return;
-  context_.overload_time = clock_.GetTime();
-  context_.deadlines_changed.NotifyAll();
+Task<> HttpSession::PaceRetry(ServerResponse& refusal) {
+  // After a 429 for lack of memory, stalled uploads release theirs before the retry.
+  if (parser_ && parser_->GetBodySize() > 0 &&
+      clock_.GetTime() >= context_.overload_time + kOverloadInterval) {
+    context_.overload_time = clock_.GetTime();
+    context_.deadlines_changed.NotifyAll();
+  }
+  const bool is_write = ClassifyTarget(request_.target) == Endpoint::kIngest;
+  SetMinRetryDelay(co_await context_.admission.DelayRefusal(is_write, request_start_time_),
+                   refusal);
 }
 
 TimePoint HttpSession::GetReadDeadline() const {
@@ -307,10 +308,7 @@ Task<ServerResponse> HttpSession::AnswerRequest() {
   permit_.reset();
   ReleaseRequestBody();
   usage_.RecordResponse(response.status_code == 429, clock_.GetTime());
-  if (response.status_code == 429) {
-    EndStalledUploads();
-    co_await admission.DelayRefusal(request_start_time_);
-  }
+  if (response.status_code == 429) co_await PaceRetry(response);
   co_return response;
 }
 

@@ -35,7 +35,6 @@ class HttpSession final : private ConnectionHandler {
   void ReleaseInput();
   void ReleaseRequestBody();
   void ProbeClient();
-  void EndStalledUploads();
   void SetReadingEnabled(bool is_enabled);
   RequestAdmission::ConnectionState GetConnectionState();
   TimePoint GetReadDeadline() const;
@@ -45,6 +44,7 @@ class HttpSession final : private ConnectionHandler {
   // Continues with the body of a batch once that is admitted, or skips or refuses the body.
   Task<> AdmitBatch();
   Task<ServerResponse> AnswerRequest();
+  Task<> PaceRetry(ServerResponse& refusal);
   Task<> WatchDeadlines();
   // Each returns whether the client kept reading and the response is complete.
   Task<bool> SendResponse(ServerResponse response);

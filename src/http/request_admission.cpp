@@ -1,7 +1,5 @@
 #include "http/request_admission.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <array>
 
 #include "common/hash.h"
@@ -12,7 +10,8 @@ namespace {
 // A request takes about as much CPU time as this many bytes of events.
 constexpr size_t kRequestCost = 8 * kKiB;
 // A refusal takes up to 200 us of CPU time, and a lower value costs goodput (journal/admission.md).
-constexpr Duration kRefusalInterval = 4ms;
+constexpr Duration kRefusalInterval = 2ms;
+constexpr Duration kMaxRetryDelay = 4s;
 constexpr size_t kCompressionRatio = 8;
 
 uint64_t ComputeFlowId(const ServerRequest& request, RequestAdmission::ConnectionState connection,
@@ -56,27 +55,17 @@ void RequestAdmission::WritePermit::RecordResponse(const ServerResponse& respons
 }
 
 RequestAdmission::WritePermit::~WritePermit() {
-  owner_.clock_.CancelTimer(outlier_timer_);
+  Clock& clock = owner_.clock_;
+  clock.CancelTimer(outlier_timer_);
   // A failure says nothing about the load.
   if (!body_end_time_ || (has_response_ && !confirmation_time_)) return;
-  WriteLimit& limit = owner_.write_limit_;
-  AdmissionQueue& queue = owner_.writes_;
-  const Duration latency = confirmation_time_.value_or(owner_.clock_.GetTime()) - *body_end_time_;
+  const Duration latency = confirmation_time_.value_or(clock.GetTime()) - *body_end_time_;
   // If the client has left, the latency is only a lower bound.
-  if (!confirmation_time_ && latency <= limit.GetTargetLatency()) return;
-  const int64_t wall_time_us = owner_.clock_.GetWallTimeUs();
-  limit.RecordLatency(latency, queue.GetWaiterCount() > 0, wall_time_us);
-  // The latencies of a measurement say nothing about the limit.
-  if (queue.GetCapacity() == limit.GetByteCount()) {
-    limit.UpdateByteCount(cost_, std::max(queue.GetUsedCapacity(), cost_));
-  }
-  const bool is_measuring = queue.GetWaiterCount() > 0 && limit.ShouldMeasureBase(wall_time_us);
-  queue.SetCapacity(is_measuring ? WriteLimit::kMinBytes : limit.GetByteCount());
-  // The shards may still work for a client that has left.
-  if (!has_response_ && ticket_) {
-    owner_.tasks_.Spawn(
-        HoldTicket(owner_.clock_, std::move(ticket_), std::min(latency, kMaxDelay)));
-  }
+  if (!has_response_ && latency <= owner_.write_limit_.GetTargetLatency()) return;
+  owner_.write_limit_.RecordBatch(latency, cost_, clock.GetWallTimeUs(), owner_.writes_);
+  if (has_response_) return;
+  // The shards may still work for that client.
+  owner_.tasks_.Spawn(HoldTicket(clock, std::move(ticket_), std::min(latency, kMaxDelay)));
 }
 
 Task<Status> RequestAdmission::AdmitWrite(const ServerRequest& request,
@@ -97,12 +86,16 @@ Task<Status> RequestAdmission::AdmitLookup(const ServerRequest& request,
   return lookups_.WaitForStart({.flow_id = ComputeFlowId(request, connection, 0)});
 }
 
-// By Little's law, delaying each of n refusals by n intervals lets one leave in each interval.
-Task<> RequestAdmission::DelayRefusal(TimePoint arrival_time) {
-  const Duration delay =
-      delayed_refusal_count_++ * (kRefusalInterval + clock_.GetSchedulingDelay());
-  const absl::Cleanup end_delay = [this] { --delayed_refusal_count_; };
-  co_await SleepUntil(clock_, arrival_time + std::min(delay, kMaxDelay));
+// Each refused client gets its own time to return, so that refusals cost a tenth of the useful
+// work. The response waits only for what the advice cannot cover, as when clients ignore it.
+Task<Duration> RequestAdmission::DelayRefusal(bool is_write, TimePoint arrival_time) {
+  const TimePoint now = clock_.GetTime();
+  TimePoint& retry_time = retry_times_[is_write];
+  retry_time += std::max(kRefusalInterval, writes_.EstimateServiceTime(10 * kRequestCost));
+  retry_time = std::clamp(retry_time, now, now + kMaxRetryDelay + kMaxDelay);
+  const Duration retry_delay = std::min(retry_time - now, kMaxRetryDelay);
+  co_await SleepUntil(clock_, std::min(retry_time - retry_delay, arrival_time + kMaxDelay));
+  co_return retry_delay;
 }
 
 }  // namespace waybill

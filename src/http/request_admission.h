@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "http/http_message.h"
@@ -63,9 +64,8 @@ class RequestAdmission {
   // Returns false if AdmitLookup must decide.
   bool TryAdmitLookup() { return lookups_.TryStart(); }
   Task<Status> AdmitLookup(const ServerRequest& request, ConnectionState connection);
-  // Precedes each 429. A client that ignores Retry-After returns at once, so only the time until
-  // its response bounds the cost of its refusals.
-  Task<> DelayRefusal(TimePoint arrival_time);
+  // Precedes each 429. Returns the delay that it should advise.
+  Task<Duration> DelayRefusal(bool is_write, TimePoint arrival_time);
 
   const WriteLimit& GetWriteLimit() const { return write_limit_; }
   const AdmissionQueue& GetWriteQueue() const { return writes_; }
@@ -74,9 +74,10 @@ class RequestAdmission {
  private:
   Clock& clock_;
   WriteLimit write_limit_;
-  AdmissionQueue writes_{clock_, "the cluster's writers", write_limit_.GetByteCount(), kMaxDelay};
+  AdmissionQueue writes_{clock_, "the cluster's writers", write_limit_.GetByteCount(), kMaxDelay,
+                         2 * write_limit_.GetByteCount()};
   LoopAdmission lookups_{clock_};
-  int64_t delayed_refusal_count_ = 0;
+  std::array<TimePoint, 2> retry_times_;  // Of the last refused read, and write.
   TaskScope tasks_;
 };
 

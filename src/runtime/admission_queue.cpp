@@ -20,13 +20,11 @@ Status AdmissionQueue::CheckCapacity(const AdmissionRequest& request) {
   // The first waiter of a flow is next in its turn, so others cannot cause its refusal.
   const auto flow = flows_.find(request.flow_id);
   if (flow == flows_.end()) return OkStatus();
-  if (waiters_.size() >= max_waiter_count_) return Refuse();
   const uint64_t flow_cost = flow->second.last_tag - std::min(flow->second.last_tag, admitted_tag_);
-  const uint64_t earlier_cost = std::min<uint64_t>(flow_cost * flows_.size(), waiting_cost_);
-  // Little's law. The margin of two makes a refusal after the wait rare.
-  const auto expected_wait = mean_hold_time_ * (double(earlier_cost + request.cost) /
-                                                double(std::max(capacity_, used_capacity_)));
-  return 2 * expected_wait <= GetMaxWait() ? OkStatus() : Refuse();
+  const size_t cost = std::min(flow_cost * flows_.size(), waiting_cost_) + request.cost;
+  if (double(cost) > max_waiting_ratio_ * double(capacity_)) return Refuse();
+  // The margin of two makes a refusal after the wait rare.
+  return 2 * EstimateServiceTime(cost) <= GetMaxWait() ? OkStatus() : Refuse();
 }
 
 Task<StatusOr<AdmissionQueue::Ticket>> AdmissionQueue::Acquire(AdmissionRequest request) {

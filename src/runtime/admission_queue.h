@@ -36,14 +36,14 @@ class AdmissionQueue {
 
   // resource is a literal that completes "too many requests wait for ...". A request is admitted
   // while less than capacity is in use, whatever its cost. max_delay bounds its wait plus the time
-  // for which tickets are held.
+  // for which tickets are held. max_waiting_cost changes in proportion to the capacity.
   AdmissionQueue(Clock& clock, std::string_view resource, size_t capacity, Duration max_delay,
-                 size_t max_waiter_count = 8192)
+                 size_t max_waiting_cost = SIZE_MAX)
       : clock_(clock),
         resource_(resource),
         capacity_(capacity),
         max_delay_(max_delay),
-        max_waiter_count_(max_waiter_count) {}
+        max_waiting_ratio_(double(max_waiting_cost) / double(capacity)) {}
   AdmissionQueue(const AdmissionQueue&) = delete;
   AdmissionQueue& operator=(const AdmissionQueue&) = delete;
 
@@ -58,6 +58,10 @@ class AdmissionQueue {
   size_t GetCapacity() const { return capacity_; }
   size_t GetUsedCapacity() const { return used_capacity_; }
   size_t GetWaiterCount() const { return waiters_.size(); }
+  // By Little's law, how long the saturated resource takes for cost.
+  Duration EstimateServiceTime(size_t cost) const {
+    return mean_hold_time_ * int64_t(cost) / int64_t(std::max(capacity_, used_capacity_));
+  }
   // The requests that were refused, or have waited for a tenth of max_delay.
   uint64_t GetOverloadCount() const { return overload_count_; }
 
@@ -86,7 +90,7 @@ class AdmissionQueue {
   const std::string_view resource_;
   size_t capacity_;
   const Duration max_delay_;
-  const size_t max_waiter_count_;
+  const double max_waiting_ratio_;
   size_t used_capacity_ = 0;
   size_t bypass_count_ = 0;
   Duration mean_hold_time_{};

@@ -10,7 +10,7 @@ constexpr Duration kMaxDelay = 500ms;
 }  // namespace
 
 LoopAdmission::LoopAdmission(Clock& clock)
-    : clock_(clock), queue_(clock, "the event loop", kStartsPerIteration, kMaxDelay) {}
+    : clock_(clock), queue_(clock, "the event loop", kStartsPerIteration, kMaxDelay, 8192) {}
 
 Task<Status> LoopAdmission::WaitForStart(AdmissionRequest request) {
   CO_ASSIGN_OR_RETURN(AdmissionQueue::Ticket ticket, co_await queue_.Acquire(request));

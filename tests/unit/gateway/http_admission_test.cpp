@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <nlohmann/json.hpp>
 
 #include "http/http_server.h"
 #include "unit/gateway/raw_http_client.h"
@@ -86,6 +87,18 @@ TEST_F(HttpAdmissionTest, RefusedBatchIsSkippedAndKeepsItsConnection) {
   EXPECT_EQ(refusal.result_int(), 429);
   EXPECT_THAT(refusal.body(), testing::HasSubstr("wait for the cluster's writers"));
   EXPECT_EQ(client.ReadResponse().value().body(), "/next");
+}
+
+TEST_F(HttpAdmissionTest, ManyRefusalsAdviseALongerDelay) {
+  FillQueue();
+  const std::string header =
+      FormatPostHeader("/v1/events", body_.size(), "Expect: 100-continue\r\n");
+  for (int count = 0; count < 700; ++count) Connect().SendBytes(header);
+  world_.RunFor(20ms);
+  const ParsedResponse refusal = Connect().SendRequest(header);
+  const int delay_ms = nlohmann::json::parse(refusal.body())["error"]["retry_after_ms"];
+  EXPECT_GT(delay_ms, 1000);
+  EXPECT_EQ(refusal["Retry-After"], std::to_string((delay_ms + 999) / 1000));
 }
 
 TEST_F(HttpAdmissionTest, RefusedBatchIsNeverInvited) {

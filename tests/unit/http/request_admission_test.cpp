@@ -21,6 +21,8 @@ class RequestAdmissionTest : public testing::Test {
     // Of the first shard, which fails its events. The others confirm theirs.
     std::optional<Duration> failure_delay;
     bool has_other_shards = true;
+    bool follows_advice = false;
+    Duration max_refusal_latency{};
     std::vector<Duration> latencies;
     size_t refusal_count = 0;
     size_t timeout_count = 0;
@@ -31,14 +33,17 @@ class RequestAdmissionTest : public testing::Test {
   }
 
   // The cluster also works for a client that has left, until its own deadline.
-  Task<> SendBatch(Producer& producer, Future<bool> is_saved) {
+  Task<> SendBatch(Producer& producer, Future<Duration> retry_delay) {
     const TimePoint start_time = clock_.GetTime();
     RequestAdmission& gateway = gateways_[runtime_.random() % gateways_.size()];
     std::optional<RequestAdmission::WritePermit> permit;
     if (!(co_await gateway.AdmitWrite({}, kBatchSize, {producer.host}, permit)).ok()) {
-      co_await gateway.DelayRefusal(start_time);
+      const Duration advice = co_await gateway.DelayRefusal(/*is_write=*/true, start_time);
       ++producer.refusal_count;
-      co_return is_saved.SetValue(false);
+      producer.max_refusal_latency =
+          std::max(producer.max_refusal_latency, clock_.GetTime() - start_time);
+      co_return retry_delay.SetValue(producer.follows_advice ? std::max<Duration>(advice, 50ms)
+                                                             : 5ms);
     }
     permit->RecordBodyEnd();
     if (busy_end_time_ > clock_.GetTime() + 2 * kClientTimeout) co_await SleepFor(clock_, 1h);
@@ -52,17 +57,17 @@ class RequestAdmissionTest : public testing::Test {
     }
     permit->RecordResponse(response);
     producer.latencies.push_back(clock_.GetTime() - start_time);
-    is_saved.SetValue(true);
+    retry_delay.SetValue(0s);
   }
 
   Task<> AttemptBatch(Producer& producer) {
-    const Future<bool> is_saved;
+    const Future<Duration> retry_delay;
     TaskScope attempt;
-    attempt.Spawn(SendBatch(producer, is_saved));
-    if (!co_await is_saved.WaitUntil(clock_, clock_.GetTime() + kClientTimeout)) {
+    attempt.Spawn(SendBatch(producer, retry_delay));
+    if (!co_await retry_delay.WaitUntil(clock_, clock_.GetTime() + kClientTimeout)) {
       ++producer.timeout_count;
-    } else if (!co_await is_saved.TakeValue()) {
-      co_await SleepFor(clock_, 5ms);  // It ignores Retry-After.
+    } else if (const Duration delay = co_await retry_delay.TakeValue(); delay > 0s) {
+      co_await SleepFor(clock_, delay);
     }
   }
 
@@ -86,7 +91,8 @@ class RequestAdmissionTest : public testing::Test {
   double MeasureGoodput() {
     world_.RunFor(15s);
     for (Producer* producer : {&heavy_, &light_}) {
-      *producer = {producer->host, producer->failure_delay, producer->has_other_shards};
+      *producer = {producer->host, producer->failure_delay, producer->has_other_shards,
+                   producer->follows_advice};
     }
     world_.RunFor(20s);
     return double(heavy_.latencies.size() + light_.latencies.size()) / 20;
@@ -166,6 +172,26 @@ TEST_F(RequestAdmissionTest, ShortSlowdownMakesNoBatchWaitForAdmission) {
   world_.RunFor(3s);
   EXPECT_EQ(light_.refusal_count + light_.timeout_count, 0);
   EXPECT_LE(std::ranges::max(light_.latencies) / 1ms, 300);
+}
+
+TEST_F(RequestAdmissionTest, LongSlowdownMakesNoBatchWaitForAdmission) {
+  AddGateways(48);
+  service_time_ = 100us;
+  tasks_.Spawn(OfferLoad(light_, 1000));
+  world_.RunFor(3s);
+  base_latency_ = 200ms;
+  world_.RunFor(8s);
+  EXPECT_EQ(light_.refusal_count + light_.timeout_count, 0);
+  EXPECT_LE(std::ranges::max(light_.latencies) / 1ms, 300);
+}
+
+TEST_F(RequestAdmissionTest, ClientsThatFollowTheAdviceAreRefusedQuickly) {
+  AddGateways(6);
+  heavy_.follows_advice = true;
+  StartFlood(2000);
+  EXPECT_GE(MeasureGoodput(), 195);
+  EXPECT_GT(heavy_.refusal_count, 1000);
+  EXPECT_LE(heavy_.max_refusal_latency / 1ms, 100);
 }
 
 TEST_F(RequestAdmissionTest, FailedShardDoesNotLimitTheOthers) {
