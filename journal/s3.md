@@ -91,6 +91,6 @@ its checkpoint, beside the position that has passed them.
 
 ## Not done
 
-- Virtual-hosted URLs, an HTTP proxy, a private CA other than through the system's store, and server-side encryption headers.
+- Virtual-hosted URLs, an HTTP proxy, and server-side encryption headers.
 - Object Lock needs `Content-MD5` on every upload, and would refuse the removal of locks.
 - After a split, a backup counts the rows of each shared part from its index in the bucket, one part at a time.

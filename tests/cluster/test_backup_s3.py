@@ -11,6 +11,7 @@ import threading
 import pytest
 
 from harness.backups import export_lines, get_failure, wait_for_progress
+from harness.certificates import issue_identity, run_openssl
 from harness.cluster import reserve_cluster
 from harness.commands import run_waybill, run_waybill_json
 from harness.erasure import erase_shipments
@@ -366,6 +367,42 @@ def test_wrong_settings_fail_at_once_and_reveal_no_secret(
     assert_has_no_secret(cluster, wrong_key, token, server.secret_key)
 
 
+def create_authority(path):
+    arguments = "req", "-x509", "-newkey", "rsa:2048", "-noenc", "-subj", f"/CN={path.stem}"
+    path.write_text(run_openssl(*arguments, "-keyout", "-"))
+    return path
+
+
+def test_https_needs_a_valid_certificate_and_survives_faults(new_cluster, server, tmp_path):
+    cluster, ca_path = new_cluster, create_authority(tmp_path / "ca.pem")
+    other_ca_path, path = create_authority(tmp_path / "other.pem"), tmp_path / "identity.pem"
+    for identity_options, flags in [
+        ({}, []),
+        ({}, [f"--s3-ca-file={other_ca_path}"]),
+        ({"names": "DNS:other.invalid"}, [f"--s3-ca-file={ca_path}"]),
+        ({"day_count": -1}, [f"--s3-ca-file={ca_path}"]),
+    ]:
+        with run_s3_proxy(server, issue_identity(path, ca_path, **identity_options)) as proxy:
+            location = Location(server, proxy)
+            arguments = "backup", "list", location.url, *location.flags, *flags
+            assert "certificate" in run_waybill(*arguments, expected_exit_code=1).stderr
+            assert proxy.requests == []
+
+    with run_s3_proxy(server, issue_identity(path, ca_path)) as proxy:
+        server.configure_nodes(cluster, proxy.url)
+        with (cluster.directory / "node.toml").open("a") as file:
+            file.write(f's3_ca_file = "{ca_path}"\n')
+        cluster.bring_up("--shards", 1)
+        event_count = len(save_bulk_events(cluster))
+        location, fault_counts = Location(server, proxy), collections.Counter()
+        proxy.choose_fault = make_random_faults(1, fault_counts)
+        run_operation(cluster, "backup", location.url)
+        assert location.run_command("verify", f"--s3-ca-file={ca_path}")["ok"]
+        restore = run_operation(cluster, "restore", location.url)["restore"]
+        assert (restore["duplicates"], restore["inserted"]) == (event_count, 0)
+        assert fault_counts["failed_completion"] > 0
+
+
 def test_server_refuses_a_wrong_key(server, tmp_path):
     for cause, arguments in {
         "SignatureDoesNotMatch": ["wrong"],
@@ -389,6 +426,7 @@ def test_commands_name_a_missing_or_invalid_setting(server, base_port):
     for endpoint in f"{server.url}/{BUCKET}", f"http://user:password@127.0.0.1:{server.port}":
         assert "without a user, a bucket or a path" in get_error(url, *server.make_flags(endpoint))
     assert "connect" in get_error(url, *server.make_flags(f"http://127.0.0.1:{base_port}"))
+    assert "needs an https://" in get_error(url, *server.make_flags(), "--s3-ca-file=ca.pem")
     assert "3 to 63" in get_error(f"s3://key:password@{BUCKET}/prefix", exit_code=2)
     assert "no empty name" in get_error(f"{url}/../other", exit_code=2)
 

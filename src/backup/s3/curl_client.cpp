@@ -81,6 +81,10 @@ class Connection {
     curl_.easy_reset(handle_);
     option_code_ = CURLE_OK;
     SetTransportOptions();
+    if (!options.ca_path.empty()) {
+      SetOption(CURLOPT_CAINFO, options.ca_path.c_str());
+      SetOption(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
+    }
     SetOption(CURLOPT_URL, (options.endpoint + request.FormatTarget()).c_str());
     SetOption(CURLOPT_CUSTOMREQUEST, request.method);
     SetOption(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", options.region).c_str());
@@ -234,6 +238,9 @@ StatusOr<std::unique_ptr<S3Client>> MakeCurlClient(S3Options options) {
   if (!RE2::FullMatch(options.region, R"([\w-]{1,63})")) {
     return MakeError(StatusCode::kInvalidArgument,
                      "--s3-region is {:?}; expected a name such as eu-west-1", options.region);
+  }
+  if (!options.ca_path.empty() && !options.endpoint.starts_with("https://")) {
+    return absl::InvalidArgumentError("--s3-ca-file needs an https:// --s3-endpoint");
   }
   if (options.credentials_path.empty()) {
     return absl::InvalidArgumentError("--s3-endpoint needs --s3-credentials-file");

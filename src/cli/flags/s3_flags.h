@@ -14,6 +14,10 @@ inline void AddS3Flags(
       .add_option("--s3-credentials-file", options.credentials_path,
                   "AWS shared credentials file, whose default profile has the keys")
       ->check(CheckNotEmpty);
+  command
+      .add_option("--s3-ca-file", options.ca_path,
+                  "PEM file of the CAs that replace the system's for an https:// endpoint")
+      ->check(CheckNotEmpty);
 }
 
 }  // namespace waybill

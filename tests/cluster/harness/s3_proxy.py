@@ -6,6 +6,7 @@ import dataclasses
 import hashlib
 import http.server
 import re
+import ssl
 import threading
 import urllib.parse
 
@@ -81,7 +82,7 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
     disable_nagle_algorithm = True
 
     def handle(self):
-        with contextlib.suppress(ConnectionError):  # The client was killed.
+        with contextlib.suppress(ConnectionError, ssl.SSLError):  # The client died or refused.
             super().handle()
 
     def log_message(self, *arguments):
@@ -135,10 +136,17 @@ class ProxyServer(http.server.ThreadingHTTPServer):
 
 
 @contextlib.contextmanager
-def run_s3_proxy(server):
+def run_s3_proxy(server, identity_path=None):
+    """With identity_path, a certificate and its key, the proxy serves HTTPS."""
     with ProxyServer(("127.0.0.1", 0), RequestHandler) as listener:
         listener.proxy = proxy = S3Proxy(server)
-        proxy.url = f"http://127.0.0.1:{listener.server_port}"
+        proxy.url = f"{'https' if identity_path else 'http'}://127.0.0.1:{listener.server_port}"
+        if identity_path:
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            context.load_cert_chain(identity_path)
+            listener.socket = context.wrap_socket(
+                listener.socket, server_side=True, do_handshake_on_connect=False
+            )
         thread = threading.Thread(target=listener.serve_forever, args=(0.01,))
         thread.start()
         try:
