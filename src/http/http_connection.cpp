@@ -84,7 +84,9 @@ class HttpConnection::ResponseParser : public http::basic_parser<false> {
     request_.on_header({name.data(), name.size()}, {value.data(), value.size()});
   }
   void on_header_impl(error_code&) override {}
-  void on_body_init_impl(const boost::optional<uint64_t>&, error_code&) override {}
+  void on_body_init_impl(const boost::optional<uint64_t>& size, error_code&) override {
+    if (size && *size <= kMaxBufferedBodyBytes && !request_.on_body) response.body.reserve(*size);
+  }
   void on_chunk_header_impl(uint64_t, string_view, error_code&) override {}
   void on_finish_impl(error_code&) override {}
 

@@ -31,6 +31,7 @@ const std::atomic<bool>& CatchStopSignals() {
 
 StatusOr<FeedResponse> ParseFeedResponse(JsonReader& reader, std::string_view body) {
   FeedResponse page;
+  page.lines.reserve(body.size());
   const auto read_member = [&](std::string_view key, JsonValue& value) {
     if (key == "changes") return reader.AppendObjectLines(value, page.lines);
     if (key == "has_more") page.has_more = value.token != "false";

@@ -12,6 +12,8 @@ namespace waybill {
 inline constexpr std::string_view kChangesPath = "/v1/changes";
 // A page that has all changes covers the writes that were acknowledged this long before it.
 inline constexpr Duration kMaxFeedStaleness = 1s;
+// Each page costs a call to every shard and a synced cursor, however few changes it has.
+inline constexpr Duration kMinCaughtUpPageInterval = 25ms;
 
 struct FeedRequest {
   std::string cursor;
@@ -24,6 +26,9 @@ struct FeedResponse {
   // Whether a command that began at start_time has every change from before its start.
   bool IsLastPage(TimePoint start_time, TimePoint request_time) const {
     return lines.empty() || (!has_more && request_time >= start_time + kMaxFeedStaleness);
+  }
+  TimePoint GetNextRequestTime(TimePoint request_time) const {
+    return has_more ? request_time : request_time + kMinCaughtUpPageInterval;
   }
 
   std::string lines;  // One for each change.

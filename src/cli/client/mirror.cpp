@@ -100,6 +100,7 @@ class Mirror {
 
   // Starts again with the oldest change if the source cannot continue cursor.
   Task<StatusOr<Page>> FetchPage(std::string cursor) {
+    co_await SleepUntil(runtime_.clock, next_request_time_);
     const TimePoint request_time = GetTime();
     const HttpRequest request = MakeFeedRequest(
         {.cursor = cursor, .partition = options_.partition, .should_wait = !options_.should_end});
@@ -112,6 +113,7 @@ class Mirror {
       co_return page;
     }
     CO_ASSIGN_OR_RETURN(const FeedResponse feed, ParseFeedResponse(reader_, response.body));
+    next_request_time_ = feed.GetNextRequestTime(request_time);
     co_return Page{
         .body = std::move(response.body),
         .next_cursor = feed.next_cursor,
@@ -189,6 +191,7 @@ class Mirror {
   uint64_t change_count_ = 0;
   const TimePoint start_time_ = GetTime();
   TimePoint page_time_ = start_time_;
+  TimePoint next_request_time_ = start_time_;
   TimePoint report_time_ = start_time_ - kReportInterval;
   std::optional<TimePoint> caught_up_time_;
 };

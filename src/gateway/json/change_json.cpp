@@ -20,13 +20,26 @@ constexpr uint64_t kSignBit = uint64_t{1} << 63;
 // A shard's later order versions exceed the highest one that it stores, and must not overflow.
 constexpr uint64_t kMaxOrderVersion = kFirstClockOrder + kErasureTime;
 
-void AppendOrder(uint64_t order_version, std::string& json) {
-  fmt::format_to(std::back_inserter(json), R"(,"order":"{:016x}")", order_version ^ kSignBit);
+// fmt took a fifth of the time to render a change.
+void AppendHex64(uint64_t value, std::string& json) {
+  std::array<char, 16> digits{};
+  for (size_t index = digits.size(); index-- > 0; value >>= 4) {
+    digits[index] = "0123456789abcdef"[value & 0xf];
+  }
+  json.append(digits.data(), digits.size());
 }
 
+void AppendOrder(uint64_t order_version, std::string& json) {
+  json += R"(,"order":")";
+  AppendHex64(order_version ^ kSignBit, json);
+  json += '"';
+}
+
+// As FormatEventDigest.
 void AppendDigest(Fingerprint digest, std::string& json) {
   json += R"(,"event_digest":")";
-  json += FormatEventDigest(digest);
+  AppendHex64(digest.high, json);
+  AppendHex64(digest.low, json);
   json += '"';
 }
 
