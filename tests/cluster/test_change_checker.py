@@ -33,7 +33,7 @@ def make_page(start_time, *changes):
     return FeedPage(make_exchange(start_time), list(map(render_change, changes)))
 
 
-def find_rules(reads=(), pages=None):
+def find_rules(reads=(), pages=None, final_events=(KEPT,), **members):
     """KEPT is saved at time 1 and the others at time 2. They are erased at time 10."""
     history = History(
         writes=[Write([KEPT], make_exchange(1)), Write([ERASED, RETRACTED], make_exchange(2))],
@@ -43,7 +43,8 @@ def find_rules(reads=(), pages=None):
         ],
         reads=list(reads),
         feed_pages=[*(pages or [make_page(20, KEPT)]), make_page(100)],
-        final_read=make_read("export", 100, [KEPT]),
+        final_read=make_read("export", 100, final_events),
+        **members,
     )
     return {violation.rule for violation in find_change_violations(history)}
 
@@ -85,3 +86,19 @@ def test_read(read, expected_rules):
 )
 def test_feed(pages, expected_rules):
     assert find_rules(pages=[make_page(*page) for page in pages]) == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("pages", "final_events", "expected_rules"),
+    [
+        ([(20, KEPT)], [], set()),
+        ([(40,)], [], set()),
+        ([(20,)], [], {"missing_change"}),
+        ([(20, KEPT), (40, KEPT)], [], {"duplicate_change"}),
+        ([(20, KEPT)], [KEPT], {"feed_differs_from_export"}),
+    ],
+)
+def test_feed_beside_expiry(pages, final_events, expected_rules):
+    pages = [make_page(*page) for page in pages]
+    rules = find_rules(pages=pages, final_events=final_events, cutoff="t1", cutoff_request_time=30)
+    assert rules == expected_rules

@@ -1,5 +1,7 @@
 """Erasures and the change feed obey the history checker through faults and reshapes."""
 
+import random
+
 import pytest
 
 from harness.change_load import record_changes
@@ -8,6 +10,7 @@ from harness.operations import list_shard_ids, run_operation
 from harness.snapshots import recover_cluster
 from harness.upgrades import finalize_upgrade, run_rolling_restart, start_previous_release
 from harness.waiting import wait_until
+from harness.workload import FIRST_TIME
 
 
 @pytest.fixture
@@ -30,6 +33,24 @@ def test_split_and_shard_merge(cluster):
         changes.wait_for_service()
         run_operation(cluster, "shard", "merge", *list_shard_ids(cluster)[1:])
         changes.load.refresh_topology()
+
+
+def test_expiry_of_read_and_unread_events(cluster):
+    rng, api = random.Random(5), cluster.get_api()
+
+    def count_expiring_events():
+        return len(api.export_events(to=FIRST_TIME))
+
+    with record_changes(cluster, seed=5) as changes:
+        for _ in range(5):
+            changes.save_expiring_events(rng)
+            changes.wait_for_service()
+        with changes.consumer_lock:
+            for _ in range(5):
+                changes.save_expiring_events(rng)
+            assert count_expiring_events() > 0
+            changes.expire_events()
+            wait_until(lambda: count_expiring_events() == 0, "the expiry")
 
 
 @pytest.mark.soak

@@ -36,6 +36,7 @@ class ChangeChecker:
             self.add_write(write)
         for erasure in history.erasures:
             self.add_erasure(erasure)
+        self.expired_events = {event for event in self.times if event.event_time < history.cutoff}
 
     def add_write(self, write):
         exchange = write.exchange
@@ -59,6 +60,10 @@ class ChangeChecker:
     def report_violation(self, rule, event, context):
         message = f"{context}: {event.text} with {self.times.get(event)}"
         self.violations.append(Violation(rule, message))
+
+    def may_be_removed(self, event, end_time):
+        has_expired = event in self.expired_events and self.history.cutoff_request_time <= end_time
+        return has_expired or self.times[event].erasure_send_time <= end_time
 
     def check_all(self):
         for read in [*self.history.reads, self.history.final_read]:
@@ -88,8 +93,8 @@ class ChangeChecker:
         required_count, allowed_count = 0, 0
         for event in self.list_events_in_scope(read):
             times = self.times[event]
-            is_required = (
-                times.acknowledgement_time < fresh_time and times.erasure_send_time > read.end_time
+            is_required = times.acknowledgement_time < fresh_time and not self.may_be_removed(
+                event, read.end_time
             )
             required_count += is_required
             allowed_count += (
@@ -125,7 +130,7 @@ class ChangeChecker:
             index = find_deadline_index(times.acknowledgement_time)
             if index is not None and insert_indexes.get(event, math.inf) > index:
                 exchange = pages[index].exchange
-                if times.erasure_send_time > exchange.end_time:
+                if not self.may_be_removed(event, exchange.end_time):
                     self.report_violation("missing_change", event, describe_exchange(exchange))
             index = find_deadline_index(times.erasure_acknowledgement_time)
             is_copied = index is not None and event in insert_indexes
@@ -134,6 +139,7 @@ class ChangeChecker:
                 self.report_violation("missing_erasure", event, context)
         own_events = set().union(*self.events_by_shipment.values())
         copied_events = (insert_indexes.keys() - removal_indexes.keys()) & own_events
+        copied_events -= self.expired_events
         for event in copied_events ^ set(self.history.final_read.events):
             self.report_violation("feed_differs_from_export", event, "at the end")
 

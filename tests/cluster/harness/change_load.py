@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import datetime
 import itertools
 import json
 import random
@@ -15,14 +16,16 @@ from harness.checker import BOUNDED_STALENESS_SECONDS, describe_exchange, summar
 from harness.history import Erasure, FeedPage, History, Read
 from harness.recorded_load import record_load
 from harness.recording_client import RecordingClient
+from harness.retention import get_current_time
 from harness.waiting import wait_until
-from harness.workload import END_TIME, TIME_RANGE_SECONDS, format_event_time
+from harness.workload import END_TIME, FIRST_TIME, TIME_RANGE_SECONDS, format_event_time
 
 REQUEST_INTERVAL_SECONDS = 0.03
 FEED_WAIT_MS = 200
 ACTIVE_SHIPMENT_COUNT = 12
 EVENTS_PER_SHIPMENT = 30
 TIME_COUNT = 10  # Of a shipment, so that its events have ties.
+EXPIRING_TIME = format_event_time(-2 * TIME_RANGE_SECONDS)
 READ_KINDS = ["timeline", "scan", "latest", "count", "export"]
 
 
@@ -42,6 +45,7 @@ class ChangeLoad:
         self.position = {"start": "oldest"}
         self.expected_gone_count = 0  # Of the 410s that the test's faults have yet to cause.
         self.stop_event = threading.Event()
+        self.consumer_lock = threading.Lock()  # A test holds it to pause the consumer.
 
     def run_client(self, send_request, seed):
         rng = random.Random(seed)
@@ -55,11 +59,25 @@ class ChangeLoad:
     def choose_recent_event(self, rng):
         return rng.choice(self.events[-ACTIVE_SHIPMENT_COUNT * EVENTS_PER_SHIPMENT :])
 
+    def intern_event(self, rng, event_time):
+        fields = {"shipment_id": self.choose_shipment_id(rng), "event_time": event_time}
+        return self.client.intern_event(fields | {"description": str(next(self.event_numbers))})
+
     def make_event(self, rng):
-        fields = {"shipment_id": self.choose_shipment_id(rng), "event_time": choose_event_time(rng)}
-        event = self.client.intern_event(fields | {"description": str(next(self.event_numbers))})
+        event = self.intern_event(rng, choose_event_time(rng))
         self.events.append(event)
         return event
+
+    def save_expiring_events(self, rng):
+        """They share their shipments and their insert parts with events that remain."""
+        events = [self.intern_event(rng, EXPIRING_TIME) for _ in range(EVENTS_PER_SHIPMENT)]
+        self.client.post_events(self.load.choose_node(rng), [*events, self.make_event(rng)])
+
+    def expire_events(self):
+        """Set a retention whose cutoff is between EXPIRING_TIME and every other event."""
+        age = get_current_time() - datetime.datetime.fromisoformat(FIRST_TIME)
+        self.history.cutoff, self.history.cutoff_request_time = FIRST_TIME, time.monotonic()
+        self.load.cluster.run_command("retention", "set", f"{age.days + 2}d", "--yes")
 
     def send_write(self, rng):
         events = [self.make_event(rng) for _ in range(rng.randint(1, 8))]
@@ -105,6 +123,8 @@ class ChangeLoad:
             "limit": rng.choice([5, 200, 10_000]),
         }
         target = f"/v1/changes?{urllib.parse.urlencode(parameters)}"
+        with self.consumer_lock:
+            pass
         exchange, payload = self.send_request(rng, target)
         if exchange.status_code == 410:
             self.restart_feed(exchange)

@@ -151,6 +151,9 @@ class History:
     reads: list[Read] = dataclasses.field(default_factory=list)
     erasures: list[Erasure] = dataclasses.field(default_factory=list)
     feed_pages: list[FeedPage] = dataclasses.field(default_factory=list)
+    # The cutoff of the retention, which the feed does not announce, and when it was requested.
+    cutoff: str = ""
+    cutoff_request_time: float = 0
     quorum_outages: list[QuorumOutage] = dataclasses.field(default_factory=list)
     service_intervals: list[ServiceInterval] = dataclasses.field(default_factory=list)
     quarantine_snapshots: list[QuarantineSnapshot] = dataclasses.field(default_factory=list)
