@@ -110,7 +110,8 @@ Task<> Workload::RunClient(Duration mean_interval, Task<> (Workload::*make_reque
 }
 
 Task<> Workload::RunRandomWrite() {
-  const double erasure_probability = scenario_.workload.erasure_probability;
+  const double erasure_probability =
+      are_erasures_enabled_ ? scenario_.workload.erasure_probability : 0;
   const bool is_erasure = erasure_probability > 0 && random_.DrawBool(erasure_probability);
   EventList batch = is_erasure ? generator_.DrawErasures() : generator_.DrawBatch();
   if (random_.DrawBool(scenario_.workload.concurrent_retry_probability)) {

@@ -16,6 +16,7 @@ class Workload {
 
   // Starts requests at random intervals, whether or not the earlier ones have finished.
   void StartClients();
+  void SetErasuresEnabled(bool is_enabled) { are_erasures_enabled_ = is_enabled; }
   void StopClients() { clients_.CancelTasks(); }
   bool IsIdle() const { return requests_.IsEmpty(); }
 
@@ -68,6 +69,7 @@ class Workload {
   World& world_;
   Random& random_;
   const Scenario& scenario_;
+  bool are_erasures_enabled_ = true;
   SimulatedCluster& cluster_;
   EventModel& model_;
   ManifestChecker& manifest_checker_;

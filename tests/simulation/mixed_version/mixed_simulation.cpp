@@ -11,6 +11,8 @@ constexpr Duration kSampleInterval = 20ms;
 constexpr int kMinMixedWorkloadCount = 3;
 constexpr double kReleaseChangeProbability = 0.3;
 constexpr double kLateRollbackProbability = 0.05;
+constexpr double kChangeStageProbability = 0.3;
+constexpr double kErasureProbability = 0.1;
 
 // Each check of the disks visits every event, so a run of hours needs few of both.
 void ReduceRates(Scenario& scenario) {
@@ -35,6 +37,9 @@ Scenario DrawMixedScenario(bool is_long_run, Random& random) {
   // The faults start again after the forgotten nodes are removed, which leaves at least three.
   if (scenario.faults.damaged_node_index) *scenario.faults.damaged_node_index %= 3;
   if (is_long_run) ReduceRates(scenario);
+  // Only RunChanges uses these.
+  scenario.has_feed_consumer = true;
+  scenario.workload.erasure_probability = kErasureProbability;
   return scenario;
 }
 
@@ -46,6 +51,7 @@ class MixedRun {
   }
 
   void RunStages(Duration min_mixed_duration) {
+    run_.workload.SetErasuresEnabled(false);
     StartCluster(run_);
     for (int count = 0; count < kMinMixedWorkloadCount || mixed_duration_ < min_mixed_duration;
          ++count) {
@@ -61,6 +67,7 @@ class MixedRun {
       if (!run_.HasFailed()) (this->*run_stage)();
     }
     RunSteps(run_, ListSteps(run_.scenario.faults));
+    if (!run_.HasFailed() && run_.random.DrawBool(kChangeStageProbability)) RunChanges();
     run_.world.IncrementCounter("run.mixed_version_ms", mixed_duration_ / 1ms);
   }
 
@@ -104,6 +111,14 @@ class MixedRun {
     run_.WaitUntilReady();
     RunSteps(run_, {ConvergeReplicas});
     selector_.DisableRollbacks();
+  }
+
+  // Feeds and erases the rows that both releases have written.
+  void RunChanges() {
+    run_.workload.SetErasuresEnabled(true);
+    run_.feed_consumer.Start();
+    RunSteps(run_, {ConvergeReplicas, RunWorkload, FinishOperations, ConvergeReplicas,
+                    CheckFinalContents, CheckFeedCatchesUp, CheckErasedBytes});
   }
 
   void RunFaultsAndConverge(SimulationStep run_faults) {
@@ -170,6 +185,9 @@ std::vector<std::string> ListUnreachedMixedCounters(const CounterMap& counters,
                                     "before_finalize.recovery.reseeding",
                                     "before_finalize.recovery.snapshot_catch_up",
                                     "before_finalize.recovery.writer_takeover",
+                                    "erasure.searched_event",
+                                    "feed.erasure",
+                                    "feed.event",
                                     "run.mixed_version_ms",
                                     "upgrade.coordinator.refused_start",
                                     "upgrade.coordinator.rollback",
