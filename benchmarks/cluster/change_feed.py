@@ -13,7 +13,6 @@ import concurrent.futures
 import contextlib
 import hashlib
 import itertools
-import re
 import statistics
 import subprocess
 import threading
@@ -43,7 +42,6 @@ PROBE_INTERVAL_SECONDS = 0.02
 RETRACTION_INTERVAL_SECONDS = 0.1
 FAULT_SECONDS = 1
 DETAIL_KEYS = "lag", "catch_up", "copied_events_per_second", "has_equal_exports"
-PROBE_PATTERN = re.compile(rb'"shipment_id":"(probe-\d+)"')
 PROBE_NUMBERS = itertools.count()
 
 
@@ -69,13 +67,6 @@ def start_consumer(cluster: Cluster, *flags: str) -> Iterator[subprocess.Popen[b
             process.kill()
 
 
-def read_chunks(process: subprocess.Popen[bytes]) -> Iterator[bytes]:
-    """Yield whole lines."""
-    assert process.stdout is not None
-    while chunk := process.stdout.read1(1 << 20):  # type: ignore[attr-defined]
-        yield chunk if chunk.endswith(b"\n") else chunk + process.stdout.readline()
-
-
 class Probes:
     def __init__(self, api: Api) -> None:
         self.api = api
@@ -92,9 +83,10 @@ class Probes:
         return [name for name in list(self.ack_times) if name not in self.arrival_times]
 
     def read_feed(self, consumer: subprocess.Popen[bytes]) -> None:
-        for chunk in read_chunks(consumer):
-            for name in PROBE_PATTERN.findall(chunk):
-                self.arrival_times[name.decode()] = time.monotonic()
+        command = ["grep", "--line-buffered", "--only-matching", '"probe-[0-9]*']
+        with subprocess.Popen(command, stdin=consumer.stdout, stdout=subprocess.PIPE) as process:
+            for line in process.stdout or []:
+                self.arrival_times[line[1:-1].decode()] = time.monotonic()
 
     def poll_mirror(self, api: Api, stop_event: threading.Event) -> None:
         while not stop_event.wait(PROBE_INTERVAL_SECONDS):
