@@ -189,10 +189,11 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
   }
   CO_RETURN_IF_ERROR(inserted_counts.status());
   std::vector<WriteReceipts::Lookup> receipts(segment_count);
-  if (!batch->GetStoredHashRange().IsEmpty()) {
+  const bool has_committed = std::ranges::max(*inserted_counts) > 0;
+  // Erased rows need no holder, but a shard without a quorum acknowledges nothing.
+  if (!has_committed || !batch->GetStoredHashRange().IsEmpty()) {
     CO_ASSIGN_OR_RETURN(receipts, co_await ConfirmDuplicates(*batch, checked_version));
   }
-  const bool has_committed = std::ranges::max(*inserted_counts) > 0;
   // The reply to a commit brings the cutoff. Without one, only a recent sync does.
   if (!has_committed && state_.GetCurrentTime() < arrival_time - kMaxCutoffAge) {
     co_return MakeError(StatusCode::kUnavailable,
