@@ -7,6 +7,8 @@
 namespace waybill {
 namespace {
 
+constexpr std::string_view kAddress = "duplicate:7000";
+
 // Gives the directory on disk the identity of the node with the same name in another cluster.
 void ChangeCluster(SimulatedDisk& disk, ClusterId cluster_id) {
   DiskSnapshot snapshot = disk.TakeSnapshot();
@@ -81,6 +83,13 @@ bool DuplicateProcess::StartAsDuplicate(Server& node) {
   return true;
 }
 
+bool DuplicateProcess::IsRegistered() const {
+  const SharedTopology topology = node_ ? node_->GetRouter().GetTopology() : nullptr;
+  const proto::Process* process =
+      topology ? topology->FindProcessByName(original_->GetName()) : nullptr;
+  return process != nullptr && process->rpc_address() == kAddress;
+}
+
 void DuplicateProcess::StopDuplicate() {
   Server* const node = std::exchange(duplicated_node_, nullptr);
   if (node == nullptr) return;
@@ -94,7 +103,7 @@ void DuplicateProcess::StartProcess(const Server& original) {
   spdlog::info("starting a second process named {}", original.GetName());
   original_ = &original;
   NodeOptions options = cluster_.MakeNodeOptions(original);
-  options.rpc_listen_address = options.rpc_advertised_address = "duplicate:7000";
+  options.rpc_listen_address = options.rpc_advertised_address = kAddress;
   node_ = std::make_unique<Node>(process_.GetRuntime(), std::move(options),
                                  std::bind_front(&DuplicateProcess::HandleFatalError, this));
   WAYBILL_CHECK(node_->Start().ok());

@@ -19,6 +19,8 @@ class DuplicateProcess {
   // may supersede node, and is then a replica whose disk is lost. Returns whether it started.
   bool StartAsDuplicate(Server& node);
   bool IsRunning() const { return node_ != nullptr; }
+  // Whether its own topology has it under the original's name.
+  bool IsRegistered() const;
   // Ends a process that StartAsDuplicate started, and crashes the original.
   void StopDuplicate();
   SimulatedDisk& GetDisk() { return process_.GetDisk(); }

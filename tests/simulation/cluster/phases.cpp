@@ -208,6 +208,10 @@ void CheckDuplicateProcess(SimulationRun& run) {
     for (Server* server : run.cluster.GetCoordinators())
       World::CutLink(node.process, server->process);
     run.RunFor(kOutageDuration + run.random.DrawDuration(kLoadDuration));
+    // A change of the appender restarts the probe of the original.
+    run.Require(
+        "duplicate", [&] { return run.duplicate_process.IsRegistered(); }, kOutageDuration,
+        "the duplicate has not registered");
     run.world.HealAllLinks();
     run.Require(
         "duplicate", [&] { return node.process.GetCrashCount() != crash_count; }, kRecoveryTimeout,
