@@ -133,7 +133,9 @@ StatusOr<std::vector<PartInfo>> MergeParts(std::span<const VisiblePart> inputs,
   ASSIGN_OR_RETURN(const MergePlan plan, MergePlan::Create(inputs, options, failed_part));
   MergeWriter writer(plan, options);
   Status write_status;
+  uint64_t row_count = 0;
   const auto add_row = [&](const StampedRow& row) {
+    if (options.row_count) options.row_count->store(++row_count, std::memory_order_relaxed);
     if (row.GetTime() < options.cutoff_us) return true;
     Status status = options.compute_stamp ? writer.AddRow({row, options.compute_stamp(row)})
                                           : writer.AddRow(row);

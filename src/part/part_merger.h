@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -36,6 +37,8 @@ struct MergeOptions {
   int64_t cutoff_us = kNoCutoff;  // The rows below it are not visible.
   // If set, it returns the stamp that a row gets in the outputs.
   std::function<RowStamp(const StampedRow&)> compute_stamp;
+  // If set, it is incremented for each row, so that another thread can detect a stall.
+  std::atomic<uint64_t>* row_count = nullptr;
   // Creates an empty file for the next output.
   std::function<StatusOr<MergeOutputFile>()> create_output;
 };

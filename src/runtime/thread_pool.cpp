@@ -12,8 +12,8 @@ namespace waybill::internal {
 namespace {
 
 // In the order of Lane.
-constexpr std::array kThreadNames = {"wb-sync", "wb-compute",    "wb-duplicates",
-                                     "wb-read", "wb-background", "wb-backup"};
+constexpr std::array kThreadNames = {"wb-sync",  "wb-compute",    "wb-duplicates", "wb-read",
+                                     "wb-merge", "wb-background", "wb-backup"};
 constexpr size_t kMaxThreadCount = 16;
 constexpr size_t kMaxBackupThreadCount = 64;  // DirectoryWorker gives each directory eight.
 constexpr int kBackgroundNiceIncrement = 10;
@@ -78,8 +78,8 @@ void ThreadPool::RunJobs(Lane lane) {
   LaneState& state = lanes_[size_t(lane)];
   pthread_setname_np(pthread_self(), kThreadNames[size_t(lane)]);
   if (lane >= Lane::kBackground) std::ignore = nice(kBackgroundNiceIncrement);  // Of this thread.
-  if (lane == Lane::kRead || lane == Lane::kBackground) {
-    read_priority_.MakeThreadYield(lane == Lane::kBackground);
+  if (lane >= Lane::kRead && lane <= Lane::kBackground) {
+    read_priority_.MakeThreadYield(/*is_background=*/lane != Lane::kRead);
   }
   for (JobList job;;) {
     std::unique_lock lock(state.mutex);

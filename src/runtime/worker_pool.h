@@ -14,10 +14,11 @@ namespace waybill {
 enum class Lane : uint8_t {
   kSync,     // Writes, syncs and directory operations that other work waits for.
   kCompute,  // Parsing, sorting, encoding and handshakes. It never waits for a disk.
-  // The three priorities of disk reads, highest first. See runtime/read_priority.h.
+  // By the priority of their disk reads, highest first. See runtime/read_priority.h.
   kDuplicateCheck,  // Reads that an acknowledgement waits for.
   kRead,            // Lookups, and other work that must keep up with the clients.
-  kBackground,      // Merges, queries, exports, transfers and verification, at a low CPU priority.
+  kMerge,           // The merges and transfers that must keep up with the writes.
+  kBackground,      // Other merges and transfers, queries and verification, at a low CPU priority.
   kBackup,          // Calls to the backup file system, which may hang, at a low CPU priority.
 };
 

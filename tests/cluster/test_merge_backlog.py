@@ -9,12 +9,12 @@ from harness.failing_io import FailingIo
 from harness.waiting import wait_until
 
 
-def get_read_lane_written_bytes(pid):
-    """Of the lane's threads at the normal priority. Only a merge makes them write."""
+def get_merge_lane_written_bytes(pid):
+    """Of the lane's threads at the normal priority. Only merges and their transfers write."""
     return sum(
         int(re.search(r"wchar: (\d+)", (path.parent / "io").read_text())[1])
         for path in Path(f"/proc/{pid}/task").glob("*/comm")
-        if path.read_text() == "wb-read\n"
+        if path.read_text() == "wb-merge\n"
         and os.getpriority(os.PRIO_PROCESS, int(path.parent.name))
         == os.getpriority(os.PRIO_PROCESS, pid)
     )
@@ -38,5 +38,5 @@ def test_backlog_is_merged_at_the_normal_priority(new_cluster, tmp_path):
         failing_io.stop_failures()
     api.save_events(make_batch(10))
     wait_until(
-        lambda: sum(map(get_read_lane_written_bytes, pids)) > 1_000_000, "a merge of the backlog"
+        lambda: sum(map(get_merge_lane_written_bytes, pids)) > 1_000_000, "a merge of the backlog"
     )

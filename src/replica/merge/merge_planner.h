@@ -10,7 +10,7 @@
 namespace waybill {
 
 // Each class has its own merge loops, so that a large merge never holds up the small ones that
-// keep the part count down.
+// keep the part count down. The values are bit indexes in proto::PeerState.
 enum class MergeClass : uint8_t { kInsert, kSmall, kLarge };
 
 uint64_t SumPartBytes(const PartIndex::PartList& parts);
@@ -32,6 +32,8 @@ class MergePlanner {
                                 std::set<PartId> excluded_parts = {});
   // A part is rewritten once it has a row that expired cleanup_delay ago, if no merge is due.
   void SetCutoff(int64_t cutoff_us, Duration cleanup_delay, TimePoint now);
+  // Of a merge whose inputs are not all insert parts, and total byte_count.
+  MergeClass GetMergeClass(uint64_t byte_count) const;
   // The age of the oldest insert part at which they are all merged.
   Duration GetInsertMergeDelay(const PartIndex& index) const;
   // The size of the merged parts whose next merge is due. Visits only the days that have changed.
@@ -53,7 +55,6 @@ class MergePlanner {
                                       const std::set<PartId>& excluded_parts, TimePoint now) const;
   PartIndex::PartList PlanExpiryRewrite(MergeClass merge_class, const PartIndex& index,
                                         const std::set<PartId>& busy_parts) const;
-  MergeClass GetMergeClass(uint64_t byte_count) const;
   std::vector<PartIndex::PartList> ListTierMerges(const PartIndex::Day& day, bool is_idle,
                                                   const std::set<PartId>& busy_parts) const;
 

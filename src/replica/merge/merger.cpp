@@ -1,5 +1,7 @@
 #include "replica/merge/merger.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <tuple>
 
@@ -20,18 +22,17 @@ constexpr Duration kCommitRetryDelay = 50ms;
 // The replica of rank N in the order of preference takes over when an insert merge is overdue by
 // N times this.
 constexpr Duration kTakeoverDelay = 4s;
-// For writing or checking an insert merge, which usually takes milliseconds.
+// A merge has stalled after this long without reading a row, or without finishing after the last.
 constexpr Duration kStallDelay = 1500ms;
 // A check decodes the inputs and the outputs, which takes as long for well compressed rows as for
 // others. So it gets this multiple of the time that writing the outputs took.
 constexpr int kCheckTimeFactor = 4;
 
-// At a low priority, insert merges starve on busy processors until their backlog stops the writes,
-// whose refusals then keep the processors busy.
-Lane SelectLane(bool is_insert_merge, const PartIndex& index, const ReplicaOptions& options) {
-  const bool has_backlog = index.GetInsertPartBytes() >= 2 * options.merge.max_insert_merge_bytes ||
-                           index.GetInsertParts().size() >= options.write.max_unmerged_parts / 2;
-  return is_insert_merge && has_backlog ? Lane::kRead : Lane::kBackground;
+uint32_t GetClassBit(MergeClass merge_class) { return 1U << int(merge_class); }
+
+// For a peer's fetch and check of an insert merge. A slowdown that both replicas share extends it.
+Duration ComputeAdoptionTimeout(Duration write_time) {
+  return kStallDelay + kCheckTimeFactor * write_time;
 }
 
 // How long a transfer of byte_count bytes may take: a fixed time, and the rest at a minimum rate.
@@ -143,6 +144,40 @@ bool Merger::ShouldMerge(MergeClass merge_class, const std::set<PartId>& exclude
                            planner_.GetInsertMergeDelay(state_.GetIndex()) + rank * kTakeoverDelay);
 }
 
+// Writes cannot wait for the insert merge of a slow peer, and repeating one costs little.
+bool Merger::IsPeerMerging(MergeClass merge_class) const {
+  return std::ranges::any_of(peers_.GetPeers(), [&](const Peer* peer) {
+    return (peer->running_merge_classes & GetClassBit(merge_class)) != 0 &&
+           peers_.IsReachable(*peer) && peer->can_commit &&
+           (merge_class != MergeClass::kInsert ||
+            peer->health <= peers_.GetHealth(context_.node_id));
+  });
+}
+
+void Merger::AnnounceMerges() {
+  uint32_t running_mask = 0;
+  uint32_t stalled_mask = 0;
+  for (const RunningMerge& running : running_merges_) {
+    (running.is_stalled ? stalled_mask : running_mask) |= GetClassBit(running.merge_class);
+  }
+  peers_.SetRunningMergeClasses(running_mask & ~stalled_mask);
+}
+
+// On busy CPUs the low priority gets a tenth of a thread's share, which is less than the writes
+// need. So only a merge that no other one waits for can afford it (journal/long-flood.md).
+Lane Merger::SelectLane(const Merge& merge) {
+  if (merge.HasOnlyInsertParts()) return Lane::kMerge;
+  std::set<PartId> input_ids;
+  uint64_t byte_count = 0;
+  for (const ManifestEntry& input : merge.inputs) {
+    input_ids.insert(input.part.id);
+    byte_count += input.part.byte_count;
+  }
+  return PlanMerge(planner_.GetMergeClass(byte_count), std::move(input_ids)).empty()
+             ? Lane::kBackground
+             : Lane::kMerge;
+}
+
 PartIndex::PartList Merger::PlanMerge(MergeClass merge_class, std::set<PartId> excluded_parts) {
   const TimePoint now = context_.GetTime();
   planner_.SetCutoff(state_.GetCutoff(),
@@ -159,7 +194,8 @@ Task<> Merger::RunMerges(MergeClass merge_class) {
     failures_.RemoveOutdatedParts(state_.GetIndex(), clock.GetTime());
     state_.SetUnmergeablePartCount(failures_.CountUnmergeableParts());
     std::set<PartId> excluded_parts = failures_.ListExcludedParts(clock.GetTime());
-    const bool should_merge = ShouldMerge(merge_class, excluded_parts);
+    const bool should_merge =
+        ShouldMerge(merge_class, excluded_parts) && !IsPeerMerging(merge_class);
     if (should_merge) inputs = PlanMerge(merge_class, std::move(excluded_parts));
     if (inputs.empty()) {
       const bool has_waiting_parts =
@@ -199,10 +235,16 @@ Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs
         merge.SelectErasures(erasures, input->entry);
     busy_parts_.insert(input->entry.part.id);
   }
+  const auto running = running_merges_.insert(running_merges_.end(), {merge_class});
+  AnnounceMerges();
+  const absl::Cleanup end_announcement = [this, running] {
+    running_merges_.erase(running);
+    AnnounceMerges();
+  };
   std::optional<TaskScope> monitor;
-  monitor.emplace().Spawn(MonitorProgress(merge));
+  monitor.emplace().Spawn(MonitorProgress(*running));
   const TimePoint start_time = context_.GetTime();
-  Status status = co_await WriteOutputs(merge_class, std::move(pinned_inputs), merge);
+  Status status = co_await WriteOutputs(*running, std::move(pinned_inputs), merge);
   const Duration write_time = context_.GetTime() - start_time;
   reservation.reset();
   if (status.ok()) {
@@ -220,22 +262,22 @@ Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs
   co_return status;
 }
 
-Task<Status> Merger::WriteOutputs(MergeClass merge_class, std::vector<VisiblePart> inputs,
+Task<Status> Merger::WriteOutputs(const RunningMerge& running, std::vector<VisiblePart> inputs,
                                   Merge& merge) {
   const MergePolicy& policy = context_.options.merge;
   // Insert merges run every second, and a file for each late day would multiply their syncs.
   MergeOptions options{.cluster_id = context_.topology->GetClusterId(),
                        .format_version = context_.topology->GetFormats().part,
                        .target_part_bytes = policy.target_part_bytes,
-                       .min_day_row_count = merge_class == MergeClass::kInsert
+                       .min_day_row_count = running.merge_class == MergeClass::kInsert
                                                 ? std::numeric_limits<uint64_t>::max()
                                                 : policy.min_day_row_count,
                        .cutoff_us = merge.cutoff_us};
   auto [outputs, failed_part, erased_rows] = co_await RunOnWorker(
-      context_.runtime.workers,
-      SelectLane(merge_class == MergeClass::kInsert, state_.GetIndex(), context_.options),
-      [inputs = std::move(inputs), options, staging = context_.store.GetStagingArea(),
-       part_ids = context_.part_ids]() mutable {
+      context_.runtime.workers, SelectLane(merge),
+      [inputs = std::move(inputs), options, row_count = running.row_count,
+       staging = context_.store.GetStagingArea(), part_ids = context_.part_ids]() mutable {
+        options.row_count = row_count.get();
         std::vector<PartId> created_ids;
         options.create_output = [&]() -> StatusOr<MergeOutputFile> {
           const PartId id = created_ids.emplace_back(part_ids.GenerateId(PartOrigin::kMerge));
@@ -261,6 +303,7 @@ Task<Status> Merger::CommitMerge(const Merge& merge, Duration write_time) {
   proto::AdoptMergeRequest request;
   WriteCutoff(merge.cutoff_us, request);
   if (merge.erasure_version) request.set_erasure_version(*merge.erasure_version);
+  request.set_write_time_ms(write_time / 1ms);
   uint64_t byte_count = 0;
   for (const ManifestEntry& input : merge.inputs) ToProto(input, request.add_inputs());
   for (const PartInfo& output : merge.outputs) {
@@ -296,8 +339,9 @@ Task<Status> Merger::CommitMerge(const Merge& merge, Duration write_time) {
     poll.AddVote(peers_.RequestVote(kAdoptMergeMethod, *checkers[index], request, timeout));
     const Peer* next_checker = index + 1 < checkers.size() ? checkers[index + 1] : nullptr;
     const bool should_hedge = next_checker != nullptr && merge.HasOnlyInsertParts();
-    has_quorum = co_await WaitForChecker(poll, *checkers[index], next_checker,
-                                         should_hedge ? kStallDelay : timeout);
+    has_quorum =
+        co_await WaitForChecker(poll, *checkers[index], next_checker,
+                                should_hedge ? ComputeAdoptionTimeout(write_time) : timeout);
   }
   if (!has_quorum) {
     const bool is_refused =
@@ -343,14 +387,32 @@ Task<bool> Merger::WaitForChecker(HolderPoll& poll, const Peer& checker, const P
   co_return true;
 }
 
-Task<> Merger::MonitorProgress(const Merge& merge) {
-  if (!merge.HasOnlyInsertParts()) co_return;
-  while (true) {
-    co_await SleepFor(context_.runtime.clock, kStallDelay);
-    state_.ReportMergeStallUntil(context_.GetTime() + 2 * kStallDelay);
-    // The writer is the last choice for a merge already, and would lose only its other role.
-    if (peers_.ChooseWriter() != context_.node_id) peers_.MarkLate("a merge has stalled");
+Task<> Merger::MonitorProgress(RunningMerge& running) {
+  TimePoint progress_time = context_.GetTime();
+  for (uint64_t row_count = 0;;) {
+    co_await SleepFor(context_.runtime.clock, kStandbyPlanInterval);
+    const TimePoint now = context_.GetTime();
+    if (const uint64_t count = *running.row_count; std::exchange(row_count, count) != count) {
+      progress_time = now;
+    }
+    const bool is_late = now - progress_time >= kStallDelay;
+    if (is_late && running.merge_class == MergeClass::kInsert) ReportInsertMergeStall();
+    running.is_stalled = is_late && !context_.slowness->AreAllPeersStarved();
+    AnnounceMerges();
   }
+}
+
+Task<> Merger::MonitorAdoption(Duration timeout) {
+  for (Duration delay = timeout;; delay = kStallDelay) {
+    co_await SleepFor(context_.runtime.clock, delay);
+    ReportInsertMergeStall();
+  }
+}
+
+void Merger::ReportInsertMergeStall() {
+  state_.ReportMergeStallUntil(context_.GetTime() + 2 * kStallDelay);
+  // The writer is the last choice for a merge already, and would lose only its other role.
+  if (peers_.ChooseWriter() != context_.node_id) peers_.MarkLate("a merge has stalled");
 }
 
 Task<Status> Merger::AdoptMerge(proto::AdoptMergeRequest request) {
@@ -372,7 +434,9 @@ Task<Status> Merger::AdoptMerge(proto::AdoptMergeRequest request) {
     co_return MakeError(StatusCode::kUnavailable, "the outputs are left to the backfill");
   }
   TaskScope monitor;
-  monitor.Spawn(MonitorProgress(merge));
+  if (merge.HasOnlyInsertParts()) {
+    monitor.Spawn(MonitorAdoption(ComputeAdoptionTimeout(1ms * request.write_time_ms())));
+  }
   CO_RETURN_IF_ERROR(co_await FetchOutputs(merge));
   if (!request.should_check_rows()) {
     co_return MakeError(StatusCode::kUnavailable, "the rows were not checked");
@@ -469,8 +533,7 @@ Task<Status> Merger::CheckOutputRows(const Merge& merge) {
     outputs.push_back({state_.FindStoredPart(output.id)->part, output.hash_range});
   }
   co_return co_await RunOnWorker(
-      context_.runtime.workers,
-      SelectLane(merge.HasOnlyInsertParts(), state_.GetIndex(), context_.options),
+      context_.runtime.workers, SelectLane(merge),
       [=, cutoff_us = merge.cutoff_us]() mutable -> Status {
         for (const VisiblePart& input : narrowed_inputs) {
           ASSIGN_OR_RETURN(const RowSummary summary,

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <atomic>
+#include <list>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
@@ -12,7 +15,8 @@
 namespace waybill {
 
 // Runs the shard's merges while this replica is the preferred one, and adopts those of its peers.
-// The preference only avoids wasted work: a merge commits only if its inputs are still live.
+// The preference only avoids wasted work: a merge commits only if its inputs are still live. So do
+// the announcements of running merges, without which each change of the preference repeats them.
 class Merger {
  public:
   Merger(NodeContext& context, ShardState& state, CoordinatorSession& session, PeerGroup& peers,
@@ -52,6 +56,14 @@ class Merger {
     uint64_t GetOutputErasureVersion() const;
   };
 
+  // A merge that this replica runs.
+  struct RunningMerge {
+    MergeClass merge_class;
+    bool is_stalled = false;
+    // Of the rows that the worker has read. The job may outlive this object.
+    std::shared_ptr<std::atomic<uint64_t>> row_count = std::make_shared<std::atomic<uint64_t>>(0);
+  };
+
   // What this process has found out about the erased rows of a live part.
   struct PurgeState {
     uint64_t clean_version = 0;  // As ManifestEntry::erasure_version.
@@ -71,21 +83,28 @@ class Merger {
   // A lower rank is preferred, for merging and for checking rows.
   std::pair<proto::Health, bool> GetRank(NodeId node_id, NodeId writer) const;
   bool ShouldMerge(MergeClass merge_class, const std::set<PartId>& excluded_parts);
+  // Whether a peer has announced a merge whose end this replica should wait for.
+  bool IsPeerMerging(MergeClass merge_class) const;
+  void AnnounceMerges();
+  Lane SelectLane(const Merge& merge);
   PartIndex::PartList PlanMerge(MergeClass merge_class, std::set<PartId> excluded_parts);
   Task<> RunMerges(MergeClass merge_class);
   // A retryable error says nothing about the inputs.
   Task<Status> RunMerge(MergeClass merge_class, PartIndex::PartList inputs);
   // Sets the outputs of merge, and its erased_rows.
-  Task<Status> WriteOutputs(MergeClass merge_class, std::vector<VisiblePart> inputs, Merge& merge);
+  Task<Status> WriteOutputs(const RunningMerge& running, std::vector<VisiblePart> inputs,
+                            Merge& merge);
   // Returns only when the outcome is known.
   Task<Status> CommitMerge(const Merge& merge, Duration write_time);
   // Returns whether poll has a quorum. Gives up early if next_checker, which may be null, becomes
   // the healthier one.
   Task<bool> WaitForChecker(HolderPoll& poll, const Peer& checker, const Peer* next_checker,
                             Duration timeout);
-  // Runs beside the local steps of a merge. Writes stop unless insert parts are merged, so a
-  // replica that takes too long for them leaves that work to its peers.
-  Task<> MonitorProgress(const Merge& merge);
+  // These run beside the local steps of this replica's merge, and of a peer's.
+  Task<> MonitorProgress(RunningMerge& running);
+  Task<> MonitorAdoption(Duration timeout);
+  // Writes stop unless insert parts are merged, so this leaves that work to the peers.
+  void ReportInsertMergeStall();
   bool HoldsMostInputBytes(const Merge& merge) const;
   Task<Status> FetchOutputs(const Merge& merge);
   // Returns whether one of the local copies that CheckOutputRows reads was damaged.
@@ -113,6 +132,7 @@ class Merger {
   MergePlanner planner_;
   MergeFailures failures_;
   std::set<PartId> busy_parts_;
+  std::list<RunningMerge> running_merges_;
   std::map<PartId, PurgeState> purge_states_;
   PartId oldest_insert_part_;
   TimePoint oldest_insert_change_time_;

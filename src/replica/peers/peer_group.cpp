@@ -260,6 +260,7 @@ StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
     peer->is_taking_over = state.is_taking_over();
     peer->is_reclaiming_writer_role = state.is_reclaiming_writer_role();
     peer->is_returning_writer_role = state.is_returning_writer_role();
+    peer->running_merge_classes = state.running_merge_classes();
     peer->sequence = state.sequence();
   }
   for (Peer* other : peers_) {
@@ -287,6 +288,7 @@ void PeerGroup::FillState(const Peer& recipient, proto::PeerState* state) {
   state->set_is_taking_over(is_taking_over_);
   state->set_is_reclaiming_writer_role(IsReclaimingWriterRole());
   state->set_is_returning_writer_role(standing_.is_returning_writer_role);
+  state->set_running_merge_classes(running_merge_classes_);
   context_.slowness->FillLatencies(recipient.node_id, *state->mutable_latencies());
   state->set_membership_version(state_.GetMembershipVersion());
   state->set_sequence(++sequence_);

@@ -28,6 +28,7 @@ struct Peer {
   bool is_taking_over = false;
   bool is_reclaiming_writer_role = false;
   bool is_returning_writer_role = false;
+  uint32_t running_merge_classes = 0;  // As in proto::PeerState.
   uint64_t sequence = 0;
   proto::Health health = proto::HEALTH_NORMAL;
   TimePoint message_time = TimePoint::min();  // When its last message arrived.
@@ -113,6 +114,8 @@ class PeerGroup {
   void UpdateStanding();
   // Makes the other replicas preferred for good.
   void MarkStopping();
+  // The next messages carry it, as proto::PeerState::running_merge_classes.
+  void SetRunningMergeClasses(uint32_t mask) { running_merge_classes_ = mask; }
 
   // Starts a heartbeat round soon, which may advance ShardState::GetFreshTime.
   void RequestAgreement();
@@ -209,6 +212,7 @@ class PeerGroup {
   TimePoint start_time_ = context_.GetTime();
   TimePoint unfit_time_;  // When it last was not healthy, or could not commit.
   TimePoint write_time_ = start_time_;
+  uint32_t running_merge_classes_ = 0;
   uint64_t sequence_ = 0;
 
   Signal heartbeat_changed_;

@@ -266,7 +266,7 @@ Task<Status> PartFetcher::AppendRemainingChunks(Peer* donor, Transfer& transfer)
 template <typename Work>
 Task<Status> PartFetcher::RunDownloadJob(Transfer& transfer, Work work) {
   const Status status = co_await RunOnWorker(
-      context_.runtime.workers, Lane::kBackground,
+      context_.runtime.workers, transfer.is_bulk ? Lane::kBackground : Lane::kMerge,
       [download = transfer.download, work = std::move(work)] { return work(*download); });
   transfer.write_error.Update(GetWriteError(status));
   if (transfer.is_resumable) {

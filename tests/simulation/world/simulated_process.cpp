@@ -140,6 +140,7 @@ void SimulatedProcess::SubmitJob(Lane lane, Callback work, Callback on_done) {
     Duration delay =
         DrawJobDelay(lane) +
         ChargeJob(operation_count, disk_.GetTransferredByteCount() - initial_byte_count);
+    if (lane == Lane::kMerge || lane == Lane::kBackground) delay += worker_options_.merge_delay;
     for (uint64_t index = initial_sync_count; index < disk_.GetSyncCount(); ++index) {
       delay +=
           scheduler_.GetRandom().DrawDuration(worker_options_.sync_delay) + slowness_.sync_delay;

@@ -21,6 +21,8 @@ struct WorkerOptions {
   DurationRange sync_delay = {100us, 1ms};
   // Added to both delays of each job that may use the disk. It models a slow disk.
   DurationRange disk_delay = {};
+  // Added to the completion of each job in the lanes of merges and transfers.
+  Duration merge_delay{};
 };
 
 struct ClockOptions {
