@@ -44,9 +44,6 @@ class ProbeBatch {
     probes_.push_back({.hash = hash, .digest = digest});
   }
 
-  // One element for each probe.
-  const PartList& GetParts() const { return parts_; }
-
   // Calls visit(part, probe) for each probe whose part is missing or not excluded.
   template <typename Visitor>
   void VisitMatches(Visitor visit) {
@@ -107,18 +104,16 @@ class SearchIndex::RowSearch {
       VisitKeys(entry, keys_, [&](auto keys) { SearchInsert(entry, keys); });
     }
     if (index_.last_merged_version_ > checked_version_) SearchMergedParts();
-    // Once the budget has run out, the caller probes many keys anyway, and can do so on a worker.
-    if (max_unprobed_count_ > 0) {
-      for (const LivePart* part : probes_.GetParts()) AppendDistinct(parts_, *part);
-      return {std::move(parts_), max_unprobed_count_, std::move(parts_without_buckets_)};
-    }
     probes_.VisitMatches([this](const LivePart& part, const PartProbe& probe) {
       AddMatch(part, probe.digest.value_or(0));
     });
     std::ranges::sort(matched_digests_);
     const size_t matched_count =
         std::ranges::unique(matched_digests_).begin() - matched_digests_.begin();
-    return {std::move(parts_), matched_count, std::move(parts_without_buckets_)};
+    std::ranges::sort(parts_, {}, [](const LivePart* part) { return part->entry.part.id; });
+    parts_.erase(std::ranges::unique(parts_).begin(), parts_.end());
+    return {std::move(parts_), matched_count + std::ranges::count(is_unprobed_, true),
+            std::move(parts_without_buckets_)};
   }
 
  private:
@@ -171,12 +166,13 @@ class SearchIndex::RowSearch {
     matched_digests_.push_back(digest);
   }
 
-  // If the budget does not cover the cost, selects the entry's part and returns false.
-  bool ChargeKeys(const Entry& entry, size_t key_count, size_t cost_per_key) {
-    const size_t cost = key_count * cost_per_key;
+  // If the budget does not cover the cost of testing keys, selects the entry's part and returns
+  // false.
+  bool ChargeKeys(const Entry& entry, std::span<const RowKey> keys, size_t cost) {
     if (cost > budget_) {
       AppendDistinct(parts_, *entry.part);
-      max_unprobed_count_ = std::max(max_unprobed_count_, key_count);
+      is_unprobed_.resize(keys_.size());
+      std::fill_n(is_unprobed_.begin() + (keys.data() - keys_.data()), keys.size(), true);
       return false;
     }
     budget_ -= cost;
@@ -196,7 +192,7 @@ class SearchIndex::RowSearch {
   void SearchInsert(const InsertEntry& entry, std::span<const RowKey> keys) {
     const BloomFilter rows = entry.row_filter.GetFilter(index_.row_buckets_);
     if (!rows.IsPresent()) return AddProbes(entry, keys);
-    if (!ChargeKeys(entry, keys.size(), 1)) return;
+    if (!ChargeKeys(entry, keys, keys.size())) return;
     const BloomFilter shipments = entry.shipment_filter.GetFilter(index_.shipment_buckets_);
     const auto filter_keys = GetFilterKeys(keys);
     for (size_t index = 0; index < keys.size(); ++index) {
@@ -228,12 +224,12 @@ class SearchIndex::RowSearch {
   }
 
   void AddProbes(const Entry& entry, std::span<const RowKey> keys) {
-    if (!ChargeKeys(entry, keys.size(), 1)) return;
+    if (!ChargeKeys(entry, keys, keys.size())) return;
     const auto is_visible = [&](const RowKey& key) {
       return entry.visible_range.Contains(key.hash);
     };
     const size_t probe_count = std::ranges::count_if(keys, is_visible);
-    if (probe_count == 0 || !ChargeKeys(entry, probe_count, kPartProbeCost)) return;
+    if (probe_count == 0 || !ChargeKeys(entry, keys, probe_count * kPartProbeCost)) return;
     for (const RowKey& key : keys) {
       if (is_visible(key)) probes_.AddProbe(*entry.part, key.hash, key.digest);
     }
@@ -247,7 +243,7 @@ class SearchIndex::RowSearch {
   ProbeBatch probes_;
   PartList parts_;
   std::vector<uint64_t> matched_digests_;
-  size_t max_unprobed_count_ = 0;
+  std::vector<uint8_t> is_unprobed_;  // For each key, once the budget has run out.
   std::vector<KeyGroup> key_groups_;  // Empty if the keys are few or scattered.
   std::vector<PartId> parts_without_buckets_;
 };

@@ -1,9 +1,8 @@
 #include "replica/write/duplicate_checker.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 
+#include "manifest/lookup_slices.h"
 #include "replica/write/erased_row_check.h"
 
 namespace waybill {
@@ -12,34 +11,16 @@ namespace {
 // A new writer may lack the last part of the old one for the duration of a fetch.
 constexpr Duration kMissingPartTimeout = 150ms;
 constexpr Duration kMaxEventLoopTime = 500us;
-// A check of fewer candidate rows is cheap, and counts as a quarter of a job.
+// A check of fewer candidate rows is cheap, and has a job of its own.
 constexpr size_t kMinCostlyRowCount = 256;
 // A job that finishes no step in one such interval has stalled. Two fit in a gateway's retry
 // window.
 constexpr Duration kProgressCheckInterval = 300ms;
-
-// A few late rows may each need the disk, so their parts are divided among this many workers.
+// A few late rows may each need the disk, so their parts are divided among this many workers. The
+// rows of costly checks are divided among half as many.
 constexpr size_t kMaxWorkersPerJob = 8;
-
-struct SearchResult {
-  std::vector<uint32_t> row_indexes;
-  PartId failed_part;
-  Status status;
-};
-
-// Without should_remove, it lists the stored rows, and other workers may read batch meanwhile.
-SearchResult SearchParts(RowBatch& batch, std::span<const VisiblePart> parts, bool should_remove,
-                         std::atomic<size_t>& step_count) {
-  SearchResult result;
-  for (const VisiblePart& visible : parts) {
-    result.failed_part = visible.part->GetInfo().id;
-    result.status = batch.FindStoredRows(
-        *visible.part, ReadMode::kBlocking, [&] { ++step_count; }, result.row_indexes);
-    if (!result.status.ok()) break;
-    if (should_remove) batch.RemoveRows(std::exchange(result.row_indexes, {}));
-  }
-  return result;
-}
+// It stands for the work of one kProgressCheckInterval, and admits from 4 to 32 costly checks.
+constexpr size_t kQueueCapacity = 32;
 
 }  // namespace
 
@@ -49,11 +30,14 @@ DuplicateChecker::DuplicateChecker(NodeContext& context, ShardState& state, Peer
       state_(state),
       peers_(peers),
       reconciler_(reconciler),
-      queue_(context.runtime.clock, "the duplicate check", /*capacity=*/16, 2s) {}
+      queue_(context.runtime.clock, "the duplicate check", kQueueCapacity, 2s),
+      // Lookups yield to a few reads, but not to many. A backlog also yields CPU time to commits.
+      groups_{{{Lane::kBackground, kQueueCapacity / 4}, {Lane::kRead, kQueueCapacity / 4}}} {}
 
 Task<Status> DuplicateChecker::CheckBatch(std::shared_ptr<RowBatch> batch,
                                           LogIndex& checked_version, bool is_live,
                                           TimePoint deadline) {
+  CheckGroup& group = groups_[is_live];
   AdmissionQueue::Ticket ticket;
   while (true) {
     CO_ASSIGN_OR_RETURN(CandidateParts candidates,
@@ -64,7 +48,7 @@ Task<Status> DuplicateChecker::CheckBatch(std::shared_ptr<RowBatch> batch,
     std::vector<VisiblePart>& parts = candidates.parts;
     if (is_cheap && !ticket) CheckCachedParts(*batch, parts);
     // Behind the first checks, each commit would outdate a repeated one again.
-    const AdmissionRequest request{is_cheap ? 1U : 4U,
+    const AdmissionRequest request{is_cheap ? kQueueCapacity / 16 : group.cost,
                                    is_live + 2U * (checked_version > 0) + 4U * is_cheap, deadline};
     if (!parts.empty() && !ticket) ticket = queue_.TryAcquire(request);
     if (!parts.empty() && !ticket) {
@@ -76,13 +60,16 @@ Task<Status> DuplicateChecker::CheckBatch(std::shared_ptr<RowBatch> batch,
       continue;
     }
     if (!parts.empty()) {
-      const auto job = std::make_shared<Job>();
-      job->ticket = std::move(ticket);
-      // Lookups yield to a few reads, but not to many. A backlog also yields CPU time to commits.
-      const Lane costly_lane = is_live ? Lane::kRead : Lane::kBackground;
-      tasks_.Spawn(
-          RunJob(is_cheap ? Lane::kDuplicateCheck : costly_lane, job, batch, std::move(parts)));
-      CO_RETURN_IF_ERROR(co_await job->result.TakeValue());
+      const Future<Status> result;
+      std::vector<Check> checks;
+      (is_cheap ? checks : group.waiting_checks)
+          .emplace_back(batch, std::move(parts), deadline, std::move(ticket), result);
+      if (is_cheap) {
+        tasks_.Spawn(RunJob(Lane::kDuplicateCheck, std::move(checks)));
+      } else if (!group.has_job) {
+        tasks_.Spawn(RunGroupJobs(group));
+      }
+      CO_RETURN_IF_ERROR(co_await result.TakeValue());
     }
     checked_version = version;
     co_return OkStatus();
@@ -120,55 +107,78 @@ void DuplicateChecker::CheckCachedParts(RowBatch& batch, std::vector<VisiblePart
   });
 }
 
-Task<> DuplicateChecker::RunJob(Lane lane, std::shared_ptr<Job> job,
-                                std::shared_ptr<RowBatch> batch, std::vector<VisiblePart> parts) {
-  // A job that outlives the checker must not release its ticket.
-  const absl::Cleanup release_ticket = [&job] { job->ticket = {}; };
-  TaskScope monitor;
-  monitor.Spawn(MonitorJob(*job));
-  const size_t worker_count =
-      lane == Lane::kDuplicateCheck ? std::min(parts.size(), kMaxWorkersPerJob) : 1;
-  std::vector<std::vector<VisiblePart>> shares(worker_count);
-  for (size_t index = 0; index < parts.size(); ++index) {
-    shares[index % worker_count].push_back(std::move(parts[index]));
+Task<> DuplicateChecker::RunGroupJobs(CheckGroup& group) {
+  group.has_job = true;
+  while (!group.waiting_checks.empty()) {
+    const TimePoint start_time = context_.GetTime();
+    const int64_t check_count = std::ssize(group.waiting_checks);
+    co_await RunJob(group.lane, std::exchange(group.waiting_checks, {}));
+    const Duration check_time = (context_.GetTime() - start_time) / check_count;
+    group.cost = std::min<size_t>(1 + kQueueCapacity * check_time / kProgressCheckInterval,
+                                  kQueueCapacity / 4);
+    const Status role_status = CheckWriterRole();
+    std::erase_if(group.waiting_checks, [&](const Check& check) {
+      if (!role_status.ok()) {
+        check.result.SetValue(role_status);
+      } else if (check.deadline <= context_.GetTime()) {
+        check.result.SetValue(
+            MakeRefusal(ErrorReason::kOverloaded, "the duplicate check has reached its deadline"));
+      }
+      return check.result.IsReady();
+    });
   }
-  std::vector<Task<SearchResult>> searches;
-  searches.reserve(worker_count);
-  for (std::vector<VisiblePart>& share : shares) {
-    searches.push_back(
-        RunOnWorker(context_.runtime.workers, lane,
-                    [job, batch, share = std::move(share), should_remove = worker_count == 1] {
-                      return SearchParts(*batch, share, should_remove, job->step_count);
-                    }));
+  group.has_job = false;
+}
+
+Task<> DuplicateChecker::RunJob(Lane lane, std::vector<Check> checks) {
+  const auto search = std::make_shared<CombinedSearch>();
+  for (Check& check : checks) search->AddBatch(check.batch, std::exchange(check.parts, {}));
+  const bool divides_parts = lane == Lane::kDuplicateCheck;
+  std::vector<Future<Matches>> workers(
+      divides_parts ? std::min(search->GetPartCount(), kMaxWorkersPerJob) : kMaxWorkersPerJob / 2);
+  TaskScope jobs;
+  for (size_t index = 0; index < workers.size(); ++index) {
+    const CombinedSearch::Share share =
+        divides_parts
+            ? CombinedSearch::Share{.first_part_index = index, .part_step = workers.size()}
+            : CombinedSearch::Share{GetLookupSlice(state_.GetHashRange(), workers.size(), index)};
+    jobs.Spawn([](Task<Matches> job,
+                  Future<Matches> worker) -> Task<> {
+      worker.SetValue(co_await std::move(job));
+    }(RunOnWorker(context_.runtime.workers, lane,
+                                          [search, share] { return search->FindMatches(share); }),
+                                          workers[index]));
   }
-  std::vector<uint32_t> row_indexes;
-  PartId failed_part;
-  Status status;
-  for (Task<SearchResult>& search : searches) {
-    const SearchResult result = co_await search;
-    row_indexes.insert(row_indexes.end(), result.row_indexes.begin(), result.row_indexes.end());
-    if (status.ok()) failed_part = result.failed_part;
-    status.Update(result.status);
+  Matches matches(checks.size());
+  for (const Future<Matches>& worker : workers) {
+    if (const Status status = co_await WaitForWorker(*search, worker); !status.ok()) {
+      for (const Check& check : checks) check.result.SetValue(status);
+      co_return;
+    }
+    const Matches share_matches = co_await worker.TakeValue();
+    for (size_t index = 0; index < checks.size(); ++index) matches[index].Add(share_matches[index]);
   }
-  batch->RemoveRows(row_indexes);
-  // Before the waiters wake, so that this batch reaches the commit chain first.
-  job->result.SetValue(
-      status.ok() ? status
-                  : MakeError(StatusCode::kUnavailable, "cannot check for duplicates: {}", status));
-  if (!status.ok()) reconciler_.ReportReadError(failed_part, status);
+  for (size_t index = 0; index < checks.size(); ++index) {
+    const auto& [row_indexes, status, failed_part] = matches[index];
+    checks[index].batch->RemoveRows(row_indexes);
+    // Before the queue's waiters wake, so that this batch reaches the commit chain first.
+    checks[index].result.SetValue(
+        status.ok()
+            ? status
+            : MakeError(StatusCode::kUnavailable, "cannot check for duplicates: {}", status));
+    if (!status.ok()) reconciler_.ReportReadError(failed_part, status);
+  }
 }
 
 // A writer whose reads hang still answers probes and heartbeats, so only it can notice the stall.
-Task<> DuplicateChecker::MonitorJob(Job& job) {
+Task<Status> DuplicateChecker::WaitForWorker(const CombinedSearch& search, Future<Matches> worker) {
   while (true) {
-    const size_t previous_count = job.step_count;
-    co_await SleepFor(context_.runtime.clock, kProgressCheckInterval);
-    if (job.step_count != previous_count) continue;
+    const size_t previous_count = search.GetStepCount();
+    const TimePoint deadline = context_.GetTime() + kProgressCheckInterval;
+    if (co_await worker.WaitUntil(context_.runtime.clock, deadline)) co_return OkStatus();
+    if (search.GetStepCount() != previous_count) continue;
     peers_.MarkDegraded("a duplicate check has stalled");
-    if (const Status status = CheckWriterRole(); !status.ok()) {
-      job.result.SetValue(status);
-      job.ticket = {};  // The waiting requests leave for the new writer too.
-    }
+    CO_RETURN_IF_ERROR(CheckWriterRole());
   }
 }
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <atomic>
+#include <array>
 
 #include "replica/transfer/reconciler.h"
-#include "replica/write/row_batch.h"
+#include "replica/write/combined_search.h"
 #include "replica/write/time_bucket_loader.h"
 #include "runtime/admission_queue.h"
 
@@ -27,17 +27,32 @@ class DuplicateChecker {
   bool RecheckBatch(RowBatch& batch, LogIndex& checked_version);
 
  private:
-  struct Job {
-    std::atomic<size_t> step_count = 0;
+  using Matches = std::vector<CombinedSearch::Matches>;
+
+  // The part of a CheckBatch call that needs a worker.
+  struct Check {
+    std::shared_ptr<RowBatch> batch;
+    std::vector<VisiblePart> parts;
+    TimePoint deadline;
+    AdmissionQueue::Ticket ticket;
     Future<Status> result;
-    AdmissionQueue::Ticket ticket;  // Only the event loop uses it.
+  };
+
+  // Costly checks of one kind. Those that arrive during a job form the next one.
+  struct CheckGroup {
+    Lane lane;
+    size_t cost;  // Of a check, in queue_.
+    bool has_job = false;
+    std::vector<Check> waiting_checks;
   };
 
   Task<StatusOr<CandidateParts>> WaitForCandidates(RowBatch& batch, LogIndex checked_version);
   void CheckCachedParts(RowBatch& batch, std::vector<VisiblePart>& parts) const;
-  Task<> RunJob(Lane lane, std::shared_ptr<Job> job, std::shared_ptr<RowBatch> batch,
-                std::vector<VisiblePart> parts);
-  Task<> MonitorJob(Job& job);
+  Task<> RunGroupJobs(CheckGroup& group);
+  // Returns when checks have their results, which may be before the workers have ended.
+  Task<> RunJob(Lane lane, std::vector<Check> checks);
+  // Fails if search has stalled, and a peer has become the writer.
+  Task<Status> WaitForWorker(const CombinedSearch& search, Future<Matches> worker);
   // Fails if a peer should be the writer.
   Status CheckWriterRole();
 
@@ -46,6 +61,7 @@ class DuplicateChecker {
   PeerGroup& peers_;
   Reconciler& reconciler_;
   AdmissionQueue queue_;
+  std::array<CheckGroup, 2> groups_;  // By is_live.
   TimeBucketLoader bucket_loader_{context_, state_};
   TaskScope tasks_;
 };

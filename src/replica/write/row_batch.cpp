@@ -147,31 +147,9 @@ StatusOr<CandidateParts> RowBatch::SelectCandidates(const PartIndex& index,
                         std::move(matches.parts_without_buckets)};
 }
 
-Status RowBatch::RemoveStoredRows(const Part& part, ReadMode mode,
-                                  absl::FunctionRef<void()> on_progress) {
-  std::vector<uint32_t> row_indexes;
-  RETURN_IF_ERROR(FindStoredRows(part, mode, on_progress, row_indexes));
+Status RowBatch::RemoveStoredRows(const Part& part, ReadMode mode) {
+  ASSIGN_OR_RETURN(const auto row_indexes, FindStoredRows(part, rows_, digests_, mode, [] {}));
   RemoveRows(row_indexes);
-  return OkStatus();
-}
-
-Status RowBatch::FindStoredRows(const Part& part, ReadMode mode,
-                                absl::FunctionRef<void()> on_progress,
-                                std::vector<uint32_t>& row_indexes) const {
-  // A part of one hash slice concerns few rows of a large batch.
-  const HashRange hash_range = part.GetInfo().hash_range;
-  const size_t begin =
-      std::ranges::lower_bound(rows_, hash_range.first, {}, &RowView::GetHash) - rows_.begin();
-  const size_t end =
-      std::ranges::upper_bound(rows_, hash_range.last, {}, &RowView::GetHash) - rows_.begin();
-  for (size_t offset = begin; offset < end; offset += kRowsPerStep) {
-    const size_t count = std::min(kRowsPerStep, end - offset);
-    std::vector<uint32_t> indexes;
-    RETURN_IF_ERROR(part.FindRows(std::span(rows_).subspan(offset, count),
-                                  std::span(digests_).subspan(offset, count), mode, indexes));
-    for (const uint32_t index : indexes) row_indexes.push_back(offset + index);
-    on_progress();
-  }
   return OkStatus();
 }
 
@@ -213,6 +191,30 @@ void RowBatch::RemoveErasedRows(const PartErasures& erasures) {
 bool RowBatch::HasRowIn(const Part& part) const {
   std::vector<uint32_t> indexes;
   return !part.FindRows(rows_, digests_, ReadMode::kCachedOnly, indexes).ok() || !indexes.empty();
+}
+
+std::span<const RowView> SelectRows(std::span<const RowView> rows, HashRange hash_range) {
+  const auto begin = std::ranges::lower_bound(rows, hash_range.first, {}, &RowView::GetHash);
+  return {begin,
+          std::ranges::upper_bound(begin, rows.end(), hash_range.last, {}, &RowView::GetHash)};
+}
+
+StatusOr<std::vector<uint32_t>> FindStoredRows(const Part& part, std::span<const RowView> rows,
+                                               std::span<const uint64_t> digests, ReadMode mode,
+                                               absl::FunctionRef<void()> on_progress) {
+  // A part of one hash slice concerns few rows of a large batch.
+  const std::span<const RowView> selected = SelectRows(rows, part.GetInfo().hash_range);
+  const size_t end = selected.end() - rows.begin();
+  std::vector<uint32_t> row_indexes;
+  for (size_t offset = selected.begin() - rows.begin(); offset < end; offset += kRowsPerStep) {
+    const size_t count = std::min(kRowsPerStep, end - offset);
+    std::vector<uint32_t> indexes;
+    RETURN_IF_ERROR(
+        part.FindRows(rows.subspan(offset, count), digests.subspan(offset, count), mode, indexes));
+    for (const uint32_t index : indexes) row_indexes.push_back(offset + index);
+    on_progress();
+  }
+  return row_indexes;
 }
 
 StatusOr<GroupPart> BuildGroupPart(const PartIdentity& identity,

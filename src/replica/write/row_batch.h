@@ -45,6 +45,7 @@ class RowBatch {
   size_t GetInputRowCount() const { return input_row_count_; }
   size_t GetByteCount() const { return bytes_.size(); }
   std::span<const RowView> GetRows() const { return rows_; }
+  std::span<const uint64_t> GetDigests() const { return digests_; }  // Of GetRows().
   // Empty for a new row. row is one of GetRows().
   std::optional<uint64_t> FindOrderVersion(RowView row) const;
   // Of all input rows.
@@ -60,12 +61,8 @@ class RowBatch {
   // Fails with kUnavailable if one of them is missing.
   StatusOr<CandidateParts> SelectCandidates(const PartIndex& index, LogIndex checked_version) const;
   // Removes the rows that part contains. Changes nothing if it fails.
-  // on_progress is called after each bounded amount of work.
-  Status RemoveStoredRows(
-      const Part& part, ReadMode mode, absl::FunctionRef<void()> on_progress = [] {});
-  // Its two steps. The first appends indexes in GetRows() to row_indexes.
-  Status FindStoredRows(const Part& part, ReadMode mode, absl::FunctionRef<void()> on_progress,
-                        std::vector<uint32_t>& row_indexes) const;
+  Status RemoveStoredRows(const Part& part, ReadMode mode);
+  // row_indexes are in GetRows().
   void RemoveRows(std::span<const uint32_t> row_indexes);
   void RemoveErasedRows(const PartErasures& erasures);
   // part is memory-backed.
@@ -85,6 +82,14 @@ class RowBatch {
   HashRange stored_hash_range_ = HashRange::MakeEmpty();
   TimeRange stored_time_range_ = TimeRange::MakeEmpty();
 };
+
+// In both functions, rows are in row order.
+std::span<const RowView> SelectRows(std::span<const RowView> rows, HashRange hash_range);
+// Returns the indexes of the rows that part contains. on_progress is called after each bounded
+// amount of work.
+StatusOr<std::vector<uint32_t>> FindStoredRows(const Part& part, std::span<const RowView> rows,
+                                               std::span<const uint64_t> digests, ReadMode mode,
+                                               absl::FunctionRef<void()> on_progress);
 
 struct GroupPart {
   std::shared_ptr<const Part> part;

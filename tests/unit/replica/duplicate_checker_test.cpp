@@ -17,6 +17,7 @@ using testing::SizeIs;
 
 constexpr int kStoredRowCount = 1024;
 constexpr size_t kRowPaddingSize = 100;
+constexpr size_t kWorkersPerJob = 4;  // Of costly checks.
 
 SharedTopology MakeTopology() {
   proto::Topology message;
@@ -136,7 +137,7 @@ TEST_F(DuplicateCheckerTest, CostlyChecksAreBoundedAndDoNotDelayALateRow) {
   for (int count = 0; count < 10; ++count) {
     EXPECT_EQ(StartCheck(0, kStoredRowCount).result, std::nullopt);
   }
-  EXPECT_THAT(job_lanes_, std::vector(4, Lane::kBackground));
+  EXPECT_THAT(job_lanes_, std::vector(kWorkersPerJob, Lane::kBackground));
 
   const Check& live_check = StartCheck(kStoredRowCount - 1, 21);
   EXPECT_EQ(live_check.result, OkStatus());
@@ -155,13 +156,40 @@ TEST_F(DuplicateCheckerTest, CheckThatWaitsTooLongIsRefusedAndReadsNothing) {
   world_.RunFor(3s);
   EXPECT_EQ(GetReason(checks_.back().result.value()), ErrorReason::kOverloaded);
   ReleaseBackfillJobs();
-  EXPECT_THAT(job_lanes_, SizeIs(4));
+  EXPECT_THAT(job_lanes_, SizeIs(2 * kWorkersPerJob));  // For one check, and for three.
+  EXPECT_THAT(checks_.back().batch->GetRows(), SizeIs(kStoredRowCount));
+}
+
+TEST_F(DuplicateCheckerTest, QuickChecksThatWaitShareOneJob) {
+  StartCheck(0, kStoredRowCount);
+  ReleaseBackfillJobs();
+  job_lanes_.clear();
+  for (int index = 1; index <= 20; ++index) StartCheck(index, kStoredRowCount);
+  ReleaseBackfillJobs();
+  EXPECT_THAT(job_lanes_, SizeIs(2 * kWorkersPerJob));
+  for (int index = 1; index <= 20; ++index) {
+    EXPECT_EQ(checks_[index].result, OkStatus());
+    EXPECT_THAT(
+        checks_[index].batch->GetRows(),
+        testing::AllOf(SizeIs(index), testing::Each(testing::Property(
+                                          &RowView::GetTime, testing::Ge(kStoredRowCount)))));
+  }
+}
+
+TEST_F(DuplicateCheckerTest, CombinedSearchMatchesABatchOnlyInItsOwnParts) {
+  const auto batch = MakeNumberedBatch(0, 10);
+  CombinedSearch search;
+  search.AddBatch(batch, {});
+  search.AddBatch(batch, batch->SelectCandidates(state_.GetIndex(), 0).value().parts);
+  const auto matches = search.FindMatches({});
+  EXPECT_THAT(matches[0].row_indexes, IsEmpty());
+  EXPECT_THAT(matches[1].row_indexes, SizeIs(10));
 }
 
 TEST_F(DuplicateCheckerTest, BackfillDoesNotDelayALiveBatchWithManyLateRows) {
   for (int count = 0; count < 10; ++count) StartCheck(0, kStoredRowCount);
   const Check& live_check = StartCheck(0, kStoredRowCount, /*is_live=*/true);
-  EXPECT_THAT(job_lanes_, SizeIs(5));
+  EXPECT_THAT(job_lanes_, SizeIs(2 * kWorkersPerJob));
   EXPECT_EQ(job_lanes_.back(), Lane::kRead);
   ReleaseBackfillJobs();
   EXPECT_EQ(live_check.result, OkStatus());
@@ -174,9 +202,9 @@ class TimeBucketLoadTest : public DuplicateCheckerTest {
 
 TEST_F(TimeBucketLoadTest, BucketsOfAPartAreReadOnce) {
   for (int count = 0; count < 10; ++count) StartCheck(0, kStoredRowCount);
-  EXPECT_THAT(job_lanes_, SizeIs(4 + 1));
+  EXPECT_THAT(job_lanes_, SizeIs(kWorkersPerJob + 1));
   ReleaseBackfillJobs();
-  EXPECT_THAT(job_lanes_, SizeIs(10 + 1));
+  EXPECT_EQ(std::ranges::count(job_lanes_, Lane::kRead), 1);
   for (const Check& check : checks_) EXPECT_THAT(check.batch->GetRows(), IsEmpty());
 }
 
