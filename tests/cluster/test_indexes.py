@@ -6,7 +6,9 @@ import json
 import pytest
 
 from harness import disk_faults, rack_restart
+from harness.changes import save_and_merge_events
 from harness.commands import BINARY_PATH
+from harness.erasure import erase_shipments, list_files_with, make_secret_events
 from harness.events import make_event
 from harness.operations import add_node_beside, run_operation
 from harness.releases import get_previous_binary
@@ -181,3 +183,20 @@ def test_directory_covers_the_history_only_after_a_rollback_is_impossible(new_cl
 
     wait_until(is_covered, "the build of the shipment directory")
     assert_timelines()
+
+
+def test_index_neither_finds_nor_keeps_an_erased_value(new_cluster):
+    cluster, orders = new_cluster, Orders(new_cluster)
+    cluster.bring_up("--shards", 1)
+    erased_events, kept_events = make_secret_events(5), make_secret_events(5)
+    save_and_merge_events(cluster, erased_events + kept_events)
+    cluster.run_command("index", "add", "description", "--wait")
+    where = {"description": [event["description"] for event in erased_events + kept_events]}
+    assert len(orders.query(where)) == 10
+    erase_shipments(cluster.get_api(), [erased_events[0]["shipment_id"]])
+    assert orders.query(where) == kept_events
+    cluster.run_command("erase", erased_events[0]["shipment_id"], "--wait")
+    assert not list_files_with(cluster.directory, erased_events)
+    for name in NODE_NAMES:
+        assert list_index_files(cluster, name)
+        assert orders.query(where, name) == kept_events
