@@ -78,3 +78,29 @@ the script before its catch-up.
 | alone | | 9.6, 8.0, 92 | 1.7, 1.5, 20 |
 | consumer | 39, 51, 264 | 10.0, 9.6, 178 | 1.8, 1.6, 68 |
 | mirror | 52, 229, 589 | 10.2, 68, 246 | 1.7, 26, 103 |
+
+## Catching up
+
+The goal is ten times the live rate, 417,000 changes a second for four shards. I expected the scan of the merged parts to be the limit.
+A profile of one consumer from `oldest`, in CPU microseconds for a change of 430 bytes:
+
+| stage | time |
+|---|---|
+| The replica's scan | 0.26 |
+| Rendering on the gateway, of which `fmt` took a fifth for 48 hexadecimal digits | 0.68 |
+| The nodes' event loops: copies of the rows and of a 4 MB body | about 0.5 |
+| The command: receiving, parsing, copies into growing strings, and the pipe | 0.6 |
+
+No stage was saturated, but they ran in sequence, and the command also waited for its reader and for the cursor's sync. It now
+requests the next page while a worker writes the last. The digits no longer use `fmt`, and two buffers are reserved.
+2.4 million changes into `wc`, four runs each, alternately, at a load average of 54:
+
+| | seconds | multiple of the live rate | CPU seconds of the nodes |
+|---|---|---|---|
+| before | 6.0, 5.4, 5.6, 5.3 | 10 to 11 | 3.1 to 3.7 |
+| after | 3.2, 2.8, 4.1, 3.6 | 14 to 21 | 2.3 to 2.9 |
+
+The changes were not timed separately; the nodes' column is that of the digits. One cursor is a chain, so the scan, the rendering
+and the transfer of a page still add up, and bound a consumer at about a million changes a second. A larger cluster needs partitions.
+
+A command that has caught up reads at most 40 pages a second, since it no longer waits for its own sync before it asks again.
