@@ -38,5 +38,5 @@ def test_backlog_is_merged_at_the_normal_priority(new_cluster, tmp_path):
         failing_io.stop_failures()
     api.save_events(make_batch(10))
     wait_until(
-        lambda: sum(map(get_merge_lane_written_bytes, pids)) > 1_000_000, "a merge of the backlog"
+        lambda: min(map(get_merge_lane_written_bytes, pids)) > 1_000_000, "a merge of the backlog"
     )
