@@ -150,7 +150,7 @@ Task<Status> GroupCommitter::PrepareToCommit() {
   // The cutover may still be on its way into the log, and a sync is appended after it.
   const bool follows_pause = pause_end_ <= now && state_.GetCurrentTime() < pause_end_;
   if (is_takeover || follows_pause ||
-      std::max(state_.GetFreshTime(), commit_time_) < now - kMaxManifestAge) {
+      std::max(state_.GetFreshTime(), contact_time_) < now - kMaxManifestAge) {
     const bool is_current = co_await state_.GetChangeSignal().WaitUntil(
         context_.runtime.clock, now + kSyncTimeout, [&] {
           if (state_.GetCurrentTime() >= now || !peers_.CheckCanCommit().ok()) return true;
@@ -256,9 +256,12 @@ Task<> GroupCommitter::CommitGroup(SubmissionQueue group, CommitChain::LinkHandl
   const auto first = std::ranges::find(in_flight_, group.front());
   in_flight_.erase(first, first + std::ssize(group));
   if (chain_.FinishLink(link)) {
-    commit_time_ = context_.GetTime();
-    slow_commits_.RecordCommit(trace, commit_time_);
-    context_.counters.RecordCommit(trace, commit_time_);
+    const TimePoint now = context_.GetTime();
+    // A slow coordinator's answers are further apart, and a sync before each commit would double
+    // the latency (journal/starvation.md).
+    contact_time_ = now + 2 * (now - trace.quorum_time);
+    slow_commits_.RecordCommit(trace, now);
+    context_.counters.RecordCommit(trace, now);
     auto first_count = inserted_counts.begin();
     for (const auto& submission : group) {
       const auto end = first_count + std::ssize(submission->batch->GetSegments());

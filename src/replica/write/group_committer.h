@@ -78,8 +78,8 @@ class GroupCommitter {
   TimePoint relay_time_ = TimePoint::min();  // When the relay of route_ last sent a request.
   bool has_relay_tick_ = false;              // The queue has the live rows of one of its ticks.
   TimePoint pause_end_ = TimePoint::min();
-  TimePoint commit_time_ = TimePoint::min();  // When the last commit ended.
-  Signal changed_;                            // A batch was submitted, or a commit has ended.
+  TimePoint contact_time_ = TimePoint::min();  // The last commit counts as contact until then.
+  Signal changed_;                             // A batch was submitted, or a commit has ended.
   TaskScope tasks_;
 };
 
