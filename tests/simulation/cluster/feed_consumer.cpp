@@ -1,5 +1,7 @@
 #include "simulation/cluster/feed_consumer.h"
 
+#include <algorithm>
+
 #include "gateway/feed_cursor.h"
 
 namespace waybill {
@@ -13,6 +15,17 @@ struct PageResult {
 Task<PageResult> ReadOnNode(Router& router, FeedCursor cursor, uint32_t limit, bool is_strong) {
   StatusOr<FeedPage> page = co_await router.GetChangeReader().ReadPage(cursor, limit, is_strong);
   co_return PageResult{std::move(page), std::move(cursor)};
+}
+
+// Whether cursor lies within the changes of a shipment for which a reorder row has committed.
+bool IsWithinReorderedShipment(const FeedCursor& cursor, EventModel& model) {
+  return std::ranges::any_of(model.GetEvents(), [&](const ModelEvent& event) {
+    return !event.reorder_versions.empty() &&
+           std::ranges::any_of(cursor.positions, [&](const proto::FeedPosition& position) {
+             return position.window().has_after() &&
+                    position.window().next_hash() == event.GetRow().GetHash();
+           });
+  });
 }
 
 }  // namespace
@@ -44,7 +57,8 @@ Task<bool> FeedConsumer::ReadPage() {
   }
   const FeedPage& page = *result->page;
   if (!page.invalidation_reason.empty()) {
-    if (!manifest_checker_.MayInvalidateFeed()) {
+    if (!manifest_checker_.MayInvalidateFeed() &&
+        !IsWithinReorderedShipment(result->cursor, model_)) {
       verdict_.ReportLivenessViolation("feed", "a cursor is invalid: {}", page.invalidation_reason);
     }
     world_.IncrementCounter("feed.invalidation");
