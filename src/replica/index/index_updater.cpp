@@ -18,6 +18,7 @@ constexpr uint64_t kMaxBatchBufferBytes = 16 * kMiB;
 constexpr size_t kMaxBatchPartCount = 1024;
 // In units of IndexOptions::idle_delay.
 constexpr int kPollsPerDelay = 8;
+constexpr int kStartsPerDelay = 256;
 constexpr int kDelaysPerCleanup = 4;
 constexpr int kDelaysPerRetry = 40;
 
@@ -53,8 +54,17 @@ Task<> IndexUpdater::RunUpdates() {
 
 Task<StatusOr<bool>> IndexUpdater::UpdateIndex() {
   if (!context_.topology->HasFeature(kLocalIndexFeature)) co_return false;
-  if (!is_loaded_) CO_RETURN_IF_ERROR(co_await index_.Load());
-  is_loaded_ = true;
+  if (!is_loaded_) {
+    CO_RETURN_IF_ERROR(co_await index_.Load());
+    is_loaded_ = true;
+    // All nodes get a new index at once, and a build starts with a burst of page faults. So they
+    // start in turn (journal/peak-season.md).
+    const int64_t rank = context_.node_id % context_.topology->GetMessage().processes_size();
+    if (index_.GetRuns() == nullptr) {
+      co_await SleepFor(context_.runtime.clock,
+                        rank * context_.options.index.idle_delay / kStartsPerDelay);
+    }
+  }
   if (!context_.store.IsMaintenanceStarted()) co_return false;
   ForgetDeletedParts();
   Batch batch = SelectBatch();
