@@ -1,8 +1,9 @@
-"""A producer that overloads a shard causes no refusal for another one."""
+"""An overload causes no refusal for another producer, and the operator sees its resource."""
 
 import concurrent.futures
 import contextlib
 import gzip
+import re
 import threading
 import time
 import uuid
@@ -10,6 +11,7 @@ import uuid
 import pytest
 
 from harness.api import NDJSON_CONTENT_TYPE
+from harness.browser import start_browser
 from harness.events import encode_ndjson, make_batch, make_event
 from harness.waiting import wait_until
 
@@ -73,3 +75,24 @@ def test_backfill_refuses_no_live_batch(overloaded_api):
             overloaded_api.post_body(encode_aged_batch(partly_late_ages_seconds[::-1])),
         ]
         assert [response.body for response in responses if response.status_code != 200] == []
+
+
+def test_status_page_and_metric_name_the_saturated_resource(new_cluster, overloaded_api):
+    summary = "the cluster's write capacity is saturated"
+
+    def fetch_saturated_status():
+        status = overloaded_api.get_response("/v1/cluster", history=10).parse_json()
+        return any(problem["summary"] == summary for problem in status["problems"]) and status
+
+    status = wait_until(fetch_saturated_status, "the saturated write capacity in the status")
+    wait_until(
+        lambda: summary in new_cluster.run_command("status", expected_exit_code=None).stdout,
+        "the saturated write capacity in the command's output",
+    )
+    # The series of the alert WaybillSaturated.
+    pattern = r'^waybill_overloaded_requests_total\{resource="cluster_writes"\} [1-9]'
+    assert re.search(pattern, overloaded_api.get_response("/metrics").body.decode(), re.MULTILINE)
+    with start_browser() as browser:
+        browser.open_page(overloaded_api.url)
+        browser.replace_status(status)
+        assert summary in browser.get_text("#verdict").lower()
