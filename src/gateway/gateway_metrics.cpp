@@ -38,7 +38,7 @@ void AddHttpMetrics(const HttpServer& server, MetricSet& metrics) {
     metrics.AddCounter("waybill_events_total", "Events that clients sent to this node, by outcome.",
                        count, {{"outcome", outcome}});
   }
-  const WriteLimit& write_limit = context.admission.GetWriteLimit();
+  const WriteLimit& write_limit = context.admission.write_limit;
   metrics.AddGauge("waybill_write_limit_bytes",
                    "How many bytes of batches the node has in flight before others wait.",
                    write_limit.GetByteCount());

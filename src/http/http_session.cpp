@@ -37,7 +37,10 @@ constexpr std::string_view kStatusLinePrefix = "HTTP/1.1 ";
 }  // namespace
 
 HttpSession::HttpSession(HttpServerContext& context, std::unique_ptr<Connection> connection)
-    : context_(context), clock_(context.clock), connection_(std::move(connection)) {
+    : context_(context),
+      clock_(context.clock),
+      admission_(context.admission, connection->GetPeerHost()),
+      connection_(std::move(connection)) {
   connection_->SetHandler(this);
 }
 
@@ -79,7 +82,7 @@ Task<> HttpSession::RefuseConnection(ServerResponse refusal) {
   state_ = State::kDiscarding;
   ReleaseRequestBody();
   ReleaseInput();
-  permit_.reset();
+  admission_.RecordResponse(refusal);
   connection_->SkipBytes(SIZE_MAX);
   connection_->SetMaxReadSize(SIZE_MAX);
   SetReadingEnabled(true);
@@ -169,7 +172,7 @@ void HttpSession::StartRequest() {
 }
 
 size_t HttpSession::ParseInput(std::string_view bytes) {
-  if (received_size_ == 0) usage_.RecordRequestStart(request_start_time_ = last_activity_time_);
+  if (received_size_ == 0) admission_.RecordRequestStart();
   size_t size = parser_->ParseBytes(bytes);
   if (parser_->IsPaused() && ClassifyTarget(request_.target) == Endpoint::kIngest) {
     SetState(State::kAdmitting);
@@ -216,9 +219,7 @@ Task<> HttpSession::PaceRetry(ServerResponse& refusal) {
     context_.overload_time = clock_.GetTime();
     context_.deadlines_changed.NotifyAll();
   }
-  const bool is_write = ClassifyTarget(request_.target) == Endpoint::kIngest;
-  SetMinRetryDelay(co_await context_.admission.DelayRefusal(is_write, request_start_time_),
-                   refusal);
+  SetMinRetryDelay(co_await admission_.DelayRefusal(), refusal);
 }
 
 TimePoint HttpSession::GetReadDeadline() const {
@@ -261,16 +262,10 @@ Task<> HttpSession::RunRequestLoop() {
   SetState(State::kClosed);
 }
 
-RequestAdmission::ConnectionState HttpSession::GetConnectionState() {
-  if (!peer_host_) peer_host_ = connection_->GetPeerHost();
-  return {*peer_host_, usage_.IsSparse()};
-}
-
 Task<> HttpSession::AdmitBatch() {
   SetReadingEnabled(false);
   const std::optional<size_t> size = parser_->GetContentLength();
-  admission_error_ =
-      co_await context_.admission.AdmitWrite(request_, size, GetConnectionState(), permit_);
+  admission_error_ = co_await admission_.AdmitWrite(request_, size);
   if (state_ != State::kAdmitting) co_return;
   if (admission_error_.ok()) {
     parser_->StartBody();
@@ -290,24 +285,17 @@ Task<> HttpSession::AdmitBatch() {
 }
 
 Task<ServerResponse> HttpSession::AnswerRequest() {
-  RequestAdmission& admission = context_.admission;
   Status status = std::exchange(admission_error_, OkStatus());
   if (const Endpoint endpoint = ClassifyTarget(request_.target);
       (endpoint == Endpoint::kTimeline || endpoint == Endpoint::kLatest) &&
-      !admission.TryAdmitLookup()) {
-    status = co_await admission.AdmitLookup(request_, GetConnectionState());
+      !context_.admission.lookups.TryStart()) {
+    status = co_await admission_.AdmitLookup(request_);
   }
-  if (permit_) permit_->RecordBodyEnd();
-  ServerResponse response;
-  if (status.ok()) {
-    response = co_await context_.handler(request_);
-  } else {
-    response = MakeErrorResponse(status);
-  }
-  if (permit_) permit_->RecordResponse(response);
-  permit_.reset();
+  admission_.RecordBodyEnd();
+  ServerResponse response =
+      status.ok() ? co_await context_.handler(request_) : MakeErrorResponse(status);
+  admission_.RecordResponse(response);
   ReleaseRequestBody();
-  usage_.RecordResponse(response.status_code == 429, clock_.GetTime());
   if (response.status_code == 429) co_await PaceRetry(response);
   co_return response;
 }

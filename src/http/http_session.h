@@ -36,7 +36,6 @@ class HttpSession final : private ConnectionHandler {
   void ReleaseRequestBody();
   void ProbeClient();
   void SetReadingEnabled(bool is_enabled);
-  RequestAdmission::ConnectionState GetConnectionState();
   TimePoint GetReadDeadline() const;
   void SetState(State state);
 
@@ -59,11 +58,9 @@ class HttpSession final : private ConnectionHandler {
   State state_ = State::kReading;
   ServerRequest request_;
   std::optional<HttpRequestParser> parser_;
-  std::optional<RequestAdmission::WritePermit> permit_;
+  ConnectionAdmission admission_;
   Status admission_error_;  // Of a batch whose body is skipped.
-  std::optional<std::string> peer_host_;
-  RequestAdmission::ConnectionUsage usage_;
-  std::string input_;  // Received and not yet consumed by the parser.
+  std::string input_;       // Received and not yet consumed by the parser.
   Reservation input_reservation_;
   bool has_dropped_input_ = false;  // It exceeded the budget, so the next request is refused.
   bool is_reading_enabled_ = true;
@@ -75,7 +72,6 @@ class HttpSession final : private ConnectionHandler {
   // Until when the request's input has kept up each of the two minimum rates.
   TimePoint progress_time_;
   TimePoint overload_progress_time_;
-  TimePoint request_start_time_ = clock_.GetTime();
   TimePoint request_end_time_;
   size_t received_size_ = 0;  // Of the current request.
   Signal progress_;           // A request has finished parsing, or the send queue has drained.

@@ -213,9 +213,9 @@ class Node::Implementation {
     counts[proto::SATURATED_RESOURCE_DISK_READS] = queries_.GetDiskOverloadCount();
     if (gateway_) {
       const RequestAdmission& admission = gateway_->GetAdmission();
-      counts[proto::SATURATED_RESOURCE_CLUSTER_WRITES] =
-          admission.GetWriteQueue().GetOverloadCount();
-      counts[proto::SATURATED_RESOURCE_EVENT_LOOP] += admission.GetLookupQueue().GetOverloadCount();
+      counts[proto::SATURATED_RESOURCE_CLUSTER_WRITES] = admission.writes.GetOverloadCount();
+      counts[proto::SATURATED_RESOURCE_EVENT_LOOP] +=
+          admission.lookups.GetQueue().GetOverloadCount();
     }
     if (context_) {
       counts[proto::SATURATED_RESOURCE_SHARD_WRITER] = context_->counters.queue_refusal_count;

@@ -23,8 +23,9 @@ Status AdmissionQueue::CheckCapacity(const AdmissionRequest& request) {
   const uint64_t flow_cost = flow->second.last_tag - std::min(flow->second.last_tag, admitted_tag_);
   const size_t cost = std::min(flow_cost * flows_.size(), waiting_cost_) + request.cost;
   if (double(cost) > max_waiting_ratio_ * double(capacity_)) return Refuse();
-  // The margin of two makes a refusal after the wait rare.
-  return 2 * EstimateServiceTime(cost) <= GetMaxWait() ? OkStatus() : Refuse();
+  // Little's law. The margin of two makes a refusal after the wait rare.
+  const auto wait = mean_hold_time_ * double(cost) / double(std::max(capacity_, used_capacity_));
+  return 2 * wait <= GetMaxWait() ? OkStatus() : Refuse();
 }
 
 Task<StatusOr<AdmissionQueue::Ticket>> AdmissionQueue::Acquire(AdmissionRequest request) {
@@ -58,7 +59,10 @@ Task<StatusOr<AdmissionQueue::Ticket>> AdmissionQueue::Acquire(AdmissionRequest 
 void AdmissionQueue::SetCapacity(size_t capacity) {
   WAYBILL_CHECK(capacity > 0);
   capacity_ = capacity;
-  AdmitWaiters();
+  while (!waiters_.empty() && used_capacity_ < capacity_) {
+    admitted_tag_ = waiters_.begin()->first;
+    AdmitWaiter(waiters_.begin(), /*is_bypass=*/false);
+  }
 }
 
 // A light flow does not wait for a heavy one's release. A resource that is near its maximum delay
@@ -67,11 +71,6 @@ bool AdmissionQueue::CanBypass(const AdmissionRequest& request) const {
   return bypass_count_ < kMaxBypassCount &&
          (request.flow_id != last_flow_id_ || !waiters_.empty()) &&
          (2 * mean_hold_time_ <= max_delay_ || IsCheap(request));
-}
-
-// If the resource is slower than max_delay_, only new requests can finish before their timeouts.
-Duration AdmissionQueue::GetMaxWait() const {
-  return std::max(max_delay_ - mean_hold_time_, max_delay_ / 16);
 }
 
 AdmissionQueue::Ticket AdmissionQueue::MakeTicket(const AdmissionRequest& request, bool is_bypass) {
@@ -88,20 +87,13 @@ void AdmissionQueue::ReleaseTicket(size_t cost, TimePoint start_time) {
   mean_hold_time_ +=
       (clock_.GetTime() - start_time - mean_hold_time_) / std::min(weight, ++release_count_);
   used_capacity_ -= cost;
-  AdmitWaiters();
+  SetCapacity(capacity_);
   if (cost > 0) return;
   --bypass_count_;
   const auto position = std::ranges::find_if(waiters_, [this](const auto& entry) {
     return entry.second->request.flow_id != last_flow_id_ && IsCheap(entry.second->request);
   });
   if (position != waiters_.end()) AdmitWaiter(position, /*is_bypass=*/true);
-}
-
-void AdmissionQueue::AdmitWaiters() {
-  while (!waiters_.empty() && used_capacity_ < capacity_) {
-    admitted_tag_ = waiters_.begin()->first;
-    AdmitWaiter(waiters_.begin(), /*is_bypass=*/false);
-  }
 }
 
 void AdmissionQueue::AdmitWaiter(WaiterMap::iterator position, bool is_bypass) {

@@ -54,14 +54,11 @@ class AdmissionQueue {
   // Returns the refusal that Acquire would give at once, or OK.
   Status CheckCapacity(const AdmissionRequest& request = {});
 
+  // Also admits the waiters that fit.
   void SetCapacity(size_t capacity);
   size_t GetCapacity() const { return capacity_; }
   size_t GetUsedCapacity() const { return used_capacity_; }
   size_t GetWaiterCount() const { return waiters_.size(); }
-  // By Little's law, how long the saturated resource takes for cost.
-  Duration EstimateServiceTime(size_t cost) const {
-    return mean_hold_time_ * int64_t(cost) / int64_t(std::max(capacity_, used_capacity_));
-  }
   // The requests that were refused, or have waited for a tenth of max_delay.
   uint64_t GetOverloadCount() const { return overload_count_; }
 
@@ -79,10 +76,10 @@ class AdmissionQueue {
 
   bool IsCheap(const AdmissionRequest& request) const { return 8 * request.cost <= used_capacity_; }
   bool CanBypass(const AdmissionRequest& request) const;
-  Duration GetMaxWait() const;
+  // If the resource is slower than max_delay_, only new requests can finish before their timeouts.
+  Duration GetMaxWait() const { return std::max(max_delay_ - mean_hold_time_, max_delay_ / 16); }
   Ticket MakeTicket(const AdmissionRequest& request, bool is_bypass = false);
   void ReleaseTicket(size_t cost, TimePoint start_time);
-  void AdmitWaiters();
   void AdmitWaiter(WaiterMap::iterator position, bool is_bypass);
   Status Refuse();
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <vector>
-
 #include "runtime/admission_queue.h"
 
 namespace waybill {
@@ -10,16 +8,28 @@ namespace waybill {
 // iterations, so a commit or a peer's message waits for those few, however many others are queued.
 class LoopAdmission {
  public:
-  explicit LoopAdmission(Clock& clock);
+  // After 500 ms a gateway still has time for another replica.
+  explicit LoopAdmission(Clock& clock)
+      : clock_(clock), queue_(clock, "the event loop", /*capacity=*/8, 500ms, 8192) {}
   ~LoopAdmission() { clock_.CancelTimer(timer_); }
 
   // Returns whether a lookup may start now.
   bool TryStart() { return HoldTicket(queue_.TryAcquire()); }
-  Task<Status> WaitForStart(AdmissionRequest request);
+  Task<Status> WaitForStart(AdmissionRequest request) {
+    CO_ASSIGN_OR_RETURN(AdmissionQueue::Ticket ticket, co_await queue_.Acquire(request));
+    HoldTicket(std::move(ticket));
+    co_return OkStatus();
+  }
   const AdmissionQueue& GetQueue() const { return queue_; }
 
  private:
-  bool HoldTicket(AdmissionQueue::Ticket ticket);
+  bool HoldTicket(AdmissionQueue::Ticket ticket) {
+    if (!ticket) return false;
+    if (tickets_.empty())
+      timer_ = clock_.StartTimer(clock_.GetTime(), [this] { tickets_.clear(); });
+    tickets_.push_back(std::move(ticket));
+    return true;
+  }
 
   Clock& clock_;
   AdmissionQueue queue_;

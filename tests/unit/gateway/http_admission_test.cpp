@@ -24,7 +24,7 @@ class HttpAdmissionTest : public testing::Test {
   }
 
   void FillLimit() {
-    const AdmissionQueue& queue = server_.GetContext().admission.GetWriteQueue();
+    const AdmissionQueue& queue = server_.GetContext().admission.writes;
     while (queue.GetUsedCapacity() < queue.GetCapacity()) {
       Connect().SendBytes(FormatPostRequest("/v1/events", std::string(900 * kKiB, 'x')));
       WAYBILL_CHECK(world_.RunUntil([this] { return !bodies_.empty(); }));
@@ -47,7 +47,7 @@ class HttpAdmissionTest : public testing::Test {
 
   // Makes the next batch of about body_.size() bytes exceed the expected wait.
   void FillQueue() {
-    const AdmissionQueue& queue = server_.GetContext().admission.GetWriteQueue();
+    const AdmissionQueue& queue = server_.GetContext().admission.writes;
     while (queue.GetOverloadCount() == 0) {
       Connect().SendBytes(FormatPostHeader("/v1/events", body_.size()));
       world_.RunFor(1ms);

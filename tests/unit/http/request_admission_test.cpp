@@ -35,17 +35,16 @@ class RequestAdmissionTest : public testing::Test {
   // The cluster also works for a client that has left, until its own deadline.
   Task<> SendBatch(Producer& producer, Future<Duration> retry_delay) {
     const TimePoint start_time = clock_.GetTime();
-    RequestAdmission& gateway = gateways_[runtime_.random() % gateways_.size()];
-    std::optional<RequestAdmission::WritePermit> permit;
-    if (!(co_await gateway.AdmitWrite({}, kBatchSize, {producer.host}, permit)).ok()) {
-      const Duration advice = co_await gateway.DelayRefusal(/*is_write=*/true, start_time);
+    ConnectionAdmission connection(gateways_[runtime_.random() % gateways_.size()], producer.host);
+    if (!(co_await connection.AdmitWrite({}, kBatchSize)).ok()) {
+      const Duration advice = co_await connection.DelayRefusal();
       ++producer.refusal_count;
       producer.max_refusal_latency =
           std::max(producer.max_refusal_latency, clock_.GetTime() - start_time);
       co_return retry_delay.SetValue(producer.follows_advice ? std::max<Duration>(advice, 50ms)
                                                              : 5ms);
     }
-    permit->RecordBodyEnd();
+    connection.RecordBodyEnd();
     if (busy_end_time_ > clock_.GetTime() + 2 * kClientTimeout) co_await SleepFor(clock_, 1h);
     busy_end_time_ = std::max(busy_end_time_, clock_.GetTime()) + service_time_;
     co_await SleepUntil(clock_, busy_end_time_ + base_latency_);
@@ -55,7 +54,7 @@ class RequestAdmissionTest : public testing::Test {
       if (!producer.has_other_shards) response.confirmation_time.reset();
       co_await SleepFor(clock_, *producer.failure_delay);
     }
-    permit->RecordResponse(response);
+    connection.RecordResponse(response);
     producer.latencies.push_back(clock_.GetTime() - start_time);
     retry_delay.SetValue(0s);
   }
@@ -215,21 +214,22 @@ TEST_F(RequestAdmissionTest, BatchesForAFailedShardDoNotDelayOthersOfTheSameProd
   EXPECT_LE(std::ranges::max(light_.latencies) / 1ms, 50);
 }
 
-TEST(ConnectionUsageTest, OnlyAConnectionThatIsMostlyIdleIsSparse) {
-  const auto is_sparse = [](Duration busy_time, Duration idle_time, bool is_refused) {
-    RequestAdmission::ConnectionUsage usage;
-    TimePoint now;
-    for (int count = 0; count < 3; ++count, now += idle_time) {
-      usage.RecordRequestStart(now);
-      usage.RecordResponse(is_refused, now += busy_time);
+TEST_F(RequestAdmissionTest, OnlyAConnectionThatIsMostlyIdleIsSparse) {
+  AddGateways(1);
+  const auto is_sparse = [this](Duration busy_time, Duration idle_time, bool is_refused) {
+    ConnectionAdmission connection(gateways_[0], light_.host);
+    for (int count = 0; count < 3; ++count, world_.RunFor(idle_time)) {
+      connection.RecordRequestStart();
+      world_.RunFor(busy_time);
+      connection.RecordResponse({.status_code = is_refused ? 429 : 200});
     }
-    usage.RecordRequestStart(now);
-    return usage.IsSparse();
+    connection.RecordRequestStart();
+    return connection.IsSparse();
   };
   EXPECT_TRUE(is_sparse(100ms, 500ms, false));
   EXPECT_FALSE(is_sparse(100ms, 5ms, false));
   EXPECT_FALSE(is_sparse(1ms, 500ms, true));
-  EXPECT_FALSE(RequestAdmission::ConnectionUsage().IsSparse());
+  EXPECT_FALSE(ConnectionAdmission(gateways_[0], light_.host).IsSparse());
 }
 
 }  // namespace
