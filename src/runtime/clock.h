@@ -37,6 +37,9 @@ class Clock {
   // Microseconds since the Unix epoch. No safety property may depend on it.
   virtual int64_t GetWallTimeUs() const = 0;
 
+  // When the event loop last stopped waiting for events.
+  virtual TimePoint GetWakeUpTime() const { return GetTime(); }
+
   // Runs callback on the event loop at or after deadline, never from within this call.
   virtual TimerId StartTimer(TimePoint deadline, Callback callback) = 0;
   // Has no effect on a timer that has fired.

@@ -115,6 +115,7 @@ void Reactor::WaitForEvents() {
   const int count = TEMP_FAILURE_RETRY(
       epoll_wait(epoll_.descriptor, events_.data(), int(events_.size()), should_block ? -1 : 0));
   WAYBILL_CHECK(count >= 0);
+  if (should_block) clock_.RecordWakeUp();
   undelivered_events_ = {events_.data(), size_t(count)};
 }
 

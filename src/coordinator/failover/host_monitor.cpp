@@ -106,6 +106,7 @@ proto::ControlHostReport HostMonitor::MakeReport() const {
   if (const auto delay = loop_delay_.GetRange(clock_.GetTime())) {
     *report.mutable_loop_delay() = *delay;
   }
+  report.set_wake_up_delay_us(wake_up_delay_.GetMeanUs());
   fill_report_(report);
   return report;
 }
@@ -149,6 +150,7 @@ Task<> HostMonitor::MonitorOwnHost(const LatencyHistogram& append_latencies,
     co_await SleepUntil(clock_, deadline);
     const TimePoint now = clock_.GetTime();
     loop_delay_.AddSample(now - deadline, now);
+    wake_up_delay_.AddSample(clock_, deadline);
     if (reply_losses.loss_count > earlier_loss_count) pacer_.RecordAnomaly(now, kLossWindow);
     if (const int64_t count = append_latencies.GetCount() - earlier_appends.GetCount(); count > 0) {
       const auto sum = std::chrono::round<Duration>(append_latencies.sum - earlier_appends.sum);

@@ -13,6 +13,7 @@
 #include "manifest/cluster_state.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
+#include "runtime/wake_up_delay.h"
 
 namespace waybill {
 
@@ -65,6 +66,7 @@ class HostMonitor {
   const ReportSource fill_report_;
   NodeId own_id_ = 0;
   ProbeLatency loop_delay_;
+  WakeUpDelay wake_up_delay_{/*window_size=*/160};  // About 6 s.
   std::map<NodeId, Peer> peers_;
   TaskScope tasks_;
 };

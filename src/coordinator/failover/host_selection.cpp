@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "runtime/wake_up_delay.h"
+
 namespace waybill {
 namespace {
 
@@ -113,6 +115,20 @@ const ControlHost* SelectSuccessor(ControlHosts hosts) {
     successor = &host;
   }
   return successor;
+}
+
+const ControlHost* SelectLessDelayedSuccessor(ControlHosts hosts) {
+  const auto get_delay = [](const ControlHost& host) {
+    return MachineDelay{host.address, host.report.wake_up_delay_us()};
+  };
+  const ControlHost* const successor = SelectSuccessor(hosts);
+  if (successor == nullptr || !ShouldMoveRole(get_delay(hosts.front()), get_delay(*successor))) {
+    return nullptr;
+  }
+  const bool would_leave_leader =
+      hosts.front().report.is_leader() &&
+      !(successor->report.can_lead() && CanReceiveLeadership(*successor, hosts));
+  return would_leave_leader ? nullptr : successor;
 }
 
 bool CanReceiveLeadership(const ControlHost& host, ControlHosts hosts) {

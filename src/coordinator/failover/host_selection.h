@@ -25,6 +25,8 @@ proto::SlowStage FindSlowStage(ControlHosts hosts);
 
 // The fastest other host that can append and is not slow, or null.
 const ControlHost* SelectSuccessor(ControlHosts hosts);
+// That host, if the own one is clearly more disturbed and etcd's leader can follow; or null.
+const ControlHost* SelectLessDelayedSuccessor(ControlHosts hosts);
 // Whether etcd's leadership may be transferred to the member of host, which is one of hosts.
 bool CanReceiveLeadership(const ControlHost& host, ControlHosts hosts);
 

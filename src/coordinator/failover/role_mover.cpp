@@ -1,5 +1,6 @@
 #include "coordinator/failover/role_mover.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "common/log.h"
@@ -13,6 +14,8 @@ namespace {
 constexpr Duration kDrainTimeout = 150ms;
 // A handover that fails stalls the commits for kSuccessionTimeout.
 constexpr Backoff kHandoverBackoff(1s, 60s);
+// A host that is not slow keeps the roles for this long.
+constexpr Duration kMinRunDuration = 30s;
 constexpr Duration kMinLeaderMoveInterval = 500ms;
 constexpr Duration kMaxLeaderMoveInterval = 30s;
 constexpr Duration kLeaderMoveResetDelay = 5s;
@@ -39,6 +42,7 @@ void RoleMover::FillReport(proto::ControlHostReport& report) const {
   report.set_can_append(!is_stopping_ && follower_.IsLoaded() && follower_.GetStopStatus().ok());
   const TimePoint now = clock_.GetTime();
   if (was_appending_when_slow_) report.set_loaded_latency_us(slowness_.GetLoadedLatency(now) / 1us);
+  if (slowness_.IsOnProbation(now)) report.clear_wake_up_delay_us();
   if (slowness_.IsSlow(now)) {
     report.mutable_slowness()->set_stage(slow_stage_);
     report.mutable_slowness()->set_latency_us(slowness_.latency / 1us);
@@ -68,8 +72,13 @@ Task<> RoleMover::RunLoop() {
         now < follower_.GetRunStartTime() + kTakeoverReadinessDelay) {
       continue;
     }
-    const bool should_hand_over = slowness_.IsSlow(now) && now >= next_handover_time;
-    if (const ControlHost* successor = should_hand_over ? SelectSuccessor(hosts) : nullptr) {
+    const ControlHost* successor = nullptr;
+    if (slowness_.IsSlow(now)) {
+      successor = SelectSuccessor(hosts);
+    } else if (now >= std::max(follower_.GetRunStartTime(), next_handover_time) + kMinRunDuration) {
+      successor = SelectLessDelayedSuccessor(hosts);
+    }
+    if (successor != nullptr && now >= next_handover_time) {
       co_await HandOverRoles(*successor, hosts);
       next_handover_time = clock_.GetTime() + handover_backoff.GetNextDelay();
     } else {

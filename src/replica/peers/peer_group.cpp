@@ -259,7 +259,10 @@ StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
     peer->has_hung_disk = state.has_hung_disk();
     peer->is_taking_over = state.is_taking_over();
     peer->is_reclaiming_writer_role = state.is_reclaiming_writer_role();
-    peer->is_returning_writer_role = state.is_returning_writer_role();
+    peer->successor_node_id = state.is_returning_writer_role() && state.successor_node_id() == 0
+                                  ? assignment_order_.front()
+                                  : state.successor_node_id();
+    peer->wake_up_delay_us = state.wake_up_delay_us();
     peer->running_merge_classes = state.running_merge_classes();
     peer->sequence = state.sequence();
   }
@@ -286,8 +289,13 @@ void PeerGroup::FillState(const Peer& recipient, proto::PeerState* state) {
   state->set_is_unseeded(state_.IsSeeding() && !state_.IsSeeded());
   state->set_can_commit(CheckCanCommit().ok());
   state->set_is_taking_over(is_taking_over_);
-  state->set_is_reclaiming_writer_role(IsReclaimingWriterRole());
-  state->set_is_returning_writer_role(standing_.is_returning_writer_role);
+  const bool can_succeed = CanSucceedWriter();
+  // Placement spreads the shards' first replicas over the racks.
+  state->set_is_reclaiming_writer_role(can_succeed &&
+                                       assignment_order_.front() == context_.node_id);
+  state->set_wake_up_delay_us(can_succeed ? context_.slowness->GetWakeUpDelayUs() : 0);
+  state->set_is_returning_writer_role(standing_.successor_node_id != 0);
+  state->set_successor_node_id(standing_.successor_node_id);
   state->set_running_merge_classes(running_merge_classes_);
   context_.slowness->FillLatencies(recipient.node_id, *state->mutable_latencies());
   state->set_membership_version(state_.GetMembershipVersion());

@@ -27,7 +27,8 @@ struct Peer {
   bool has_hung_disk = false;
   bool is_taking_over = false;
   bool is_reclaiming_writer_role = false;
-  bool is_returning_writer_role = false;
+  NodeId successor_node_id = 0;  // Of a writer that has handed over its role.
+  uint64_t wake_up_delay_us = 0;
   uint32_t running_merge_classes = 0;  // As in proto::PeerState.
   uint64_t sequence = 0;
   proto::Health health = proto::HEALTH_NORMAL;
@@ -90,6 +91,9 @@ class PeerGroup {
   std::vector<NodeId> ListCommitters(NodeId first_node_id);
   // The replica that should commit inserts, or 0 if none can.
   NodeId ChooseWriter();
+
+  // Whether the last writer has finished its commits, and has named this replica as its successor.
+  bool IsNamedSuccessor();
 
   // Whether a peer that can commit has just been heard from, but has yet to answer a heartbeat.
   bool HasReturningPeer() const;
@@ -163,7 +167,7 @@ class PeerGroup {
   // What decides whether the replica keeps its roles.
   struct Standing {
     proto::Health health = proto::HEALTH_NORMAL;
-    bool is_returning_writer_role = false;
+    NodeId successor_node_id = 0;
     bool operator==(const Standing&) const = default;
   };
 
@@ -177,7 +181,10 @@ class PeerGroup {
   // Whether peer is in the only other rack, and has been heard but not reached for a while.
   bool IsBehindOneWayFault(const Peer& peer) const;
   Standing ComputeStanding() const;
-  bool IsReclaimingWriterRole() const;
+  // The peer to which this replica, the last writer, should hand over its role, or 0.
+  NodeId ChooseSuccessor() const;
+  // Whether this replica may get the writer role from a healthy writer.
+  bool CanSucceedWriter() const;
   // Whether the peer has finished its commits and left the roles to this replica or a third one.
   bool HasYielded(const Peer& peer) const;
   Task<> RunAnnouncements();
@@ -210,7 +217,7 @@ class PeerGroup {
   bool is_stopping_ = false;
   Standing standing_;  // As announced to the peers.
   TimePoint start_time_ = context_.GetTime();
-  TimePoint unfit_time_;  // When it last was not healthy, or could not commit.
+  TimePoint unfit_time_;  // When it last was unhealthy, could not commit, or handed over.
   TimePoint write_time_ = start_time_;
   uint32_t running_merge_classes_ = 0;
   uint64_t sequence_ = 0;

@@ -12,8 +12,10 @@ namespace {
 // Covers RpcClient's longest delay between probes of an unreachable address.
 constexpr Duration kReturnTimeout = 300ms;
 constexpr Duration kDegradationDuration = 2s;
-// A rack that has just returned may fail again, and its caches are cold.
-constexpr Duration kReclaimDelay = 30s;
+// A rack that has just returned may fail again, and its caches are cold. It also bounds the
+// rate of the handovers.
+constexpr Duration kSuccessionDelay = 30s;
+constexpr Feature kSuccessorFeature{"handing the writer role to any replica", 4};
 
 }  // namespace
 
@@ -63,15 +65,21 @@ std::vector<NodeId> PeerGroup::ListCommitters(NodeId first_node_id) {
 NodeId PeerGroup::ChooseWriter() {
   const NodeId last_writer = state_.GetManifest().GetHead().GetCreator();
   const Peer* writer_peer = FindPeer(last_writer);
-  const bool is_returned = writer_peer == nullptr ? standing_.is_returning_writer_role
-                                                  : writer_peer->is_returning_writer_role;
-  const std::vector<NodeId> node_ids =
-      ListCommitters(is_returned ? assignment_order_.front() : last_writer);
+  const NodeId successor =
+      writer_peer == nullptr ? standing_.successor_node_id : writer_peer->successor_node_id;
+  const std::vector<NodeId> node_ids = ListCommitters(successor != 0 ? successor : last_writer);
   for (const NodeId node_id : node_ids) {
     const Peer* peer = FindPeer(node_id);
     if (peer == nullptr ? is_taking_over_ : peer->is_taking_over) return node_id;
   }
   return node_ids.empty() ? 0 : node_ids.front();
+}
+
+bool PeerGroup::IsNamedSuccessor() {
+  const Peer* const writer = FindPeer(state_.GetManifest().GetHead().GetCreator());
+  return writer != nullptr && writer->successor_node_id == context_.node_id &&
+         state_.GetVersion() >= writer->version &&
+         std::ranges::all_of(peers_, [this](const Peer* peer) { return IsReachable(*peer); });
 }
 
 // A stopping peer also sends messages while it answers none, but it will not write again.
@@ -102,11 +110,27 @@ PeerGroup::Standing PeerGroup::ComputeStanding() const {
       context_.is_disk_failed || !context_.part_read_result.ok()) {
     return {proto::HEALTH_DEGRADED};
   }
-  return {.is_returning_writer_role =
-              state_.GetManifest().GetHead().GetCreator() == context_.node_id &&
-              std::ranges::any_of(peers_, [this](const Peer* peer) {
-                return peer->is_reclaiming_writer_role && IsUsable(*peer);
-              })};
+  if (state_.GetManifest().GetHead().GetCreator() != context_.node_id) return {};
+  return {.successor_node_id = ChooseSuccessor()};
+}
+
+NodeId PeerGroup::ChooseSuccessor() const {
+  const MachineDelay own_delay{context_.topology->FindProcess(context_.node_id)->rpc_address(),
+                               context_.slowness->GetWakeUpDelayUs()};
+  const Peer* successor = nullptr;
+  for (const Peer* peer : peers_) {
+    if (!IsUsable(*peer) || !peer->can_commit || peer->health != proto::HEALTH_NORMAL) continue;
+    // It may already be committing, so only its failure revokes the handover.
+    if (peer->node_id == standing_.successor_node_id) return peer->node_id;
+    const MachineDelay delay{GetRecipient(*peer).address, peer->wake_up_delay_us};
+    const bool is_preferred =
+        (peer->is_reclaiming_writer_role && MayMoveRole(own_delay, delay)) ||
+        (ShouldMoveRole(own_delay, delay) && context_.topology->HasFeature(kSuccessorFeature));
+    if (is_preferred && (successor == nullptr || delay.mean_us < successor->wake_up_delay_us)) {
+      successor = peer;
+    }
+  }
+  return successor != nullptr ? successor->node_id : 0;
 }
 
 void PeerGroup::UpdateStanding() {
@@ -115,10 +139,8 @@ void PeerGroup::UpdateStanding() {
   if (std::exchange(standing_, standing) != standing) standing_changed_.NotifyAll();
 }
 
-// Placement spreads the shards' first replicas over the racks.
-bool PeerGroup::IsReclaimingWriterRole() const {
-  return assignment_order_.front() == context_.node_id &&
-         context_.GetTime() - unfit_time_ > kReclaimDelay && !context_.slowness->IsOnProbation();
+bool PeerGroup::CanSucceedWriter() const {
+  return context_.GetTime() - unfit_time_ > kSuccessionDelay && !context_.slowness->IsOnProbation();
 }
 
 // Separate from the heartbeats, whose current round may be waiting for a slow link.
@@ -126,7 +148,8 @@ Task<> PeerGroup::RunAnnouncements() {
   for (Standing announced = standing_; !state_.IsRetired();) {
     UpdateStanding();
     const TimePoint now = context_.GetTime();
-    if (GetHealth(context_.node_id) != proto::HEALTH_NORMAL || !CheckCanCommit().ok()) {
+    if (GetHealth(context_.node_id) != proto::HEALTH_NORMAL || !CheckCanCommit().ok() ||
+        standing_.successor_node_id != 0) {
       unfit_time_ = now;
     }
     if (std::exchange(announced, standing_) != standing_) {

@@ -127,6 +127,7 @@ Task<> SlownessMonitor::RunIntervals(const LatencyHistogram& sync_latencies,
     // A timer is as late as a request that arrives at its deadline.
     loop_delays_.AddSample(now - deadline);
     loop_delays_.FinishInterval(now);
+    wake_up_delay_.AddSample(runtime_.clock, deadline);
     syncs_.AddSamples(std::chrono::duration_cast<Duration>(sync_latencies.sum - earlier_syncs.sum),
                       sync_latencies.GetCount() - earlier_syncs.GetCount());
     syncs_.FinishInterval(now);

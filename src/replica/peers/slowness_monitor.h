@@ -12,6 +12,7 @@
 #include "rpc/loss_sampler.h"
 #include "runtime/runtime.h"
 #include "runtime/slowness.h"
+#include "runtime/wake_up_delay.h"
 
 namespace waybill {
 
@@ -38,6 +39,7 @@ class SlownessMonitor {
   bool IsOnProbation() const;
   // Whether the event loops of all peers keep being late, so that none would do better.
   bool AreAllPeersStarved() const;
+  uint64_t GetWakeUpDelayUs() const { return wake_up_delay_.GetMeanUs(); }
   // Zero if it is unknown.
   Duration GetRoundTrip(NodeId node_id) const;
   void FillReport(proto::HealthReport& report) const;
@@ -79,6 +81,7 @@ class SlownessMonitor {
   uint64_t lossless_message_count_ = 0;  // Since the last loss.
   LatencyWindow syncs_;
   LatencyWindow loop_delays_;
+  WakeUpDelay wake_up_delay_{/*window_size=*/64};  // About 6 s.
   StageArray<uint64_t> recent_latencies_us_{};
   StageArray<Slowness> stages_;
   proto::SlownessReport report_;

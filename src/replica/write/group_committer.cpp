@@ -145,11 +145,13 @@ bool GroupCommitter::IsLastWriter() const {
 // A part built on a stale head is safe, but costs a round and ends in quarantine.
 Task<Status> GroupCommitter::PrepareToCommit() {
   const bool is_takeover = !IsLastWriter();
-  if (is_takeover && peers_.CheckCanCommit().ok()) co_await peers_.RefreshPeers();
+  // A handover brings the head with it, and no other replica contends.
+  const bool may_have_rival = is_takeover && !peers_.IsNamedSuccessor();
+  if (may_have_rival && peers_.CheckCanCommit().ok()) co_await peers_.RefreshPeers();
   const TimePoint now = context_.GetTime();
   // The cutover may still be on its way into the log, and a sync is appended after it.
   const bool follows_pause = pause_end_ <= now && state_.GetCurrentTime() < pause_end_;
-  if (is_takeover || follows_pause ||
+  if (may_have_rival || follows_pause ||
       std::max(state_.GetFreshTime(), contact_time_) < now - kMaxManifestAge) {
     const bool is_current = co_await state_.GetChangeSignal().WaitUntil(
         context_.runtime.clock, now + kSyncTimeout, [&] {
