@@ -146,4 +146,4 @@ overloaded host. That was not kept: Debian's fixes of OpenSSL would need a new p
 On a quiet machine, `waybill bench` at 48 x 3 then took 19.8, 19.3 and 19.5 cores with TLS and keys, against 14.7, 13.7 and 13.9 in
 plaintext, in alternating runs of 10 s. **That is 1.35 to 1.41 times, where the goal is 1.15.** The ack p99 was 115 to 291 ms against 42 to
 44, and the lookup p99 102 to 139 against 2.6 to 2.8; these include the driver's handshakes. The shares above explain only about half of the additional
-cores. The rest was not profiled at this size, and is the next thing to look at.
+cores. [A later measurement](cpu-budget.md#tls) without the handshakes gave 1.25 to 1.30.
