@@ -131,7 +131,9 @@ std::vector<std::string> ListAbsentPeers(const LaunchInput& input, const EtcdMem
 }
 
 std::string DescribeAbsenceRemedy(const EtcdMembers& members) {
-  if (members.empty()) return "";
+  if (members.empty()) {
+    return ". If a host has been replaced, update `members` on every host, and restart the members";
+  }
   // While a member rejoins, the quorum needs both voters, so no forced start can form one.
   const bool needs_every_voter = CountVoters(members) < kEtcdVoterCount;
   return fmt::format(". If it cannot return, {}{}", kForceStartRemedy,
