@@ -72,3 +72,22 @@ The first power-loss test allowed only quarantine entries with the reason `uncom
 An insert part that was synced but not committed at the loss is quarantined as `unknown`, because the
 restarted node has not seen every edit since. That is release 1's rule for any crash, whichever binary
 wrote the part. The test now allows only parts that no manifest lists.
+
+## Launchers at finalize
+
+Release 3's launcher cannot read the records of version 4, so two of them cannot prove their log complete, and wait for the third. Launchers
+do not register, and finalize did not notice them.
+
+| option | outcome |
+|---|---|
+| A key in etcd, which the new launcher writes | It survives a rollback, and is missing for a moment after a start. Not built. |
+| A further client URL, or a suffix of the member's name | Release 3 and `etcdctl` would use them. Not built. |
+| The version in `--initial-cluster-token`, read from etcd's `/debug/vars` | Chosen. It describes the running process, and stores nothing. |
+
+A member that does not answer is not checked, so that a dead control host does not block a finalize.
+
+## Configuration keys
+
+`local upgrade` stopped a process, and then neither binary started beside an unknown key. It now first runs the target binary with the
+process's arguments and an empty `--name`. Every release reads the file and then refuses the name, so this also protects a rollback to
+release 3, for which a new flag such as `--check-config` would come too late.

@@ -53,7 +53,8 @@ class Coordinator::Implementation {
         handler_(runtime, follower_, dispatcher_, node_tracker_, traffic_tracker_,
                  operation_driver_, std::bind_front(&Implementation::AddHostStatus, this)),
         operation_handler_(runtime, follower_.GetState(), dispatcher_, handler_, topology_changer_,
-                           operation_driver_, node_tracker_, retention_driver_),
+                           operation_driver_, node_tracker_, retention_driver_,
+                           options_.check_log_versions),
         recovery_handler_(runtime, log, follower_, options_.advertised_address),
         last_insert_store_(runtime, follower_.GetState(), options_.data_directory),
         server_(runtime) {}

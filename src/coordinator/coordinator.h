@@ -36,6 +36,8 @@ struct CoordinatorOptions {
   // Serves kCheckEtcdMembersMethod, if it is set.
   std::function<Task<StatusOr<proto::CheckEtcdMembersResponse>>(proto::CheckEtcdMembersRequest)>
       check_log_servers;
+  // If it is set, a finalize also needs the consent of the log's servers.
+  std::function<Task<Status>(ClusterVersion)> check_log_versions;
   // Adds what this host measures about the log's servers.
   std::function<void(proto::ControlHostReport&)> add_log_latencies = [](auto&) {};
   // Shared with whatever takes those measurements.

@@ -297,6 +297,7 @@ Status RunCoordinator(CoordinatorConfig config) {
                             std::bind_front(&EtcdMonitor::AddMetrics, &etcd_monitor)};
   options.add_log_status = std::bind_front(&EtcdMonitor::AddClusterStatus, &etcd_monitor);
   options.check_log_servers = std::bind_front(&EtcdMonitor::CheckMembers, &etcd_monitor);
+  options.check_log_versions = std::bind_front(&EtcdMonitor::CheckLauncherVersions, &etcd_monitor);
   options.add_log_latencies = std::bind_front(&EtcdMonitor::AddLatencies, &etcd_monitor);
   options.move_log_leader = std::bind_front(&EtcdLeadership::MoveLeader, &leadership);
   LauncherPoller launchers(loop.GetRuntime(), log, tls);

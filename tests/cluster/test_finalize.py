@@ -15,6 +15,7 @@ import pytest
 from harness import disk_faults
 from harness.commands import BINARY_PATH, start_waybill
 from harness.etcd import erase_etcd
+from harness.etcd_health import wait_until_etcd_is_healthy
 from harness.events import make_batch
 from harness.operations import forget_node
 from harness.recorded_load import record_load
@@ -222,3 +223,35 @@ def call_method(connection, message_version, method_id):
     with connection.makefile("rb") as reader:
         [payload_size] = struct.unpack("<40xI4x", reader.read(48))
         return reader.read(payload_size).decode()
+
+
+def test_two_etcd_members_resume_after_a_finalize_beside_older_launchers(new_cluster):
+    cluster = new_cluster
+    start_previous_release(cluster, "--shards", 1)
+    names = [*cluster.list_processes("node"), *cluster.list_processes("coordinator")]
+    restart_processes(cluster, BINARY_PATH, *names)
+    refusal = cluster.run_command("upgrade", "finalize", expected_exit_code=1).stderr
+    for member in cluster.list_processes("etcd").values():
+        assert member["http_url"].removeprefix("http://") in refusal
+    cluster.run_command("local", "stop", "etcd-2")
+    api = cluster.get_api()
+    api.save_events(make_batch(10))  # Both remaining members then have every record.
+    cluster.run_command("local", "stop", "etcd-0", "etcd-1")
+    cluster.start_processes("etcd-0", "etcd-1")
+    wait_until(lambda: api.post_events(make_batch(1)).status_code == 200, "a write", 20)
+
+
+def test_finalize_names_a_launcher_that_was_rolled_back(cluster):
+    def restart_launcher(binary_path):
+        cluster.run_command("local", "stop", "etcd-1")
+        cluster.run_command("local", "start", "etcd-1", "--binary", binary_path)
+        wait_until_etcd_is_healthy(cluster)
+
+    restart_launcher(get_previous_binary())
+    wait_until(lambda: not list_outdated_processes(cluster), "the registrations")
+    refusal = cluster.run_command("upgrade", "finalize", expected_exit_code=1).stderr
+    address = cluster.list_processes()["etcd-1"]["http_url"].removeprefix("http://")
+    assert refusal.strip().endswith(f"members at {address}")
+    restart_launcher(BINARY_PATH)
+    cluster.pause_processes("etcd-2")
+    assert finalize_upgrade(cluster)["cluster_version"] == CURRENT_VERSION

@@ -52,7 +52,8 @@ OperationHandler::OperationHandler(Runtime& runtime, const ClusterState& state,
                                    Dispatcher& dispatcher, const RequestHandler& request_handler,
                                    TopologyChanger& topology_changer, OperationDriver& driver,
                                    const NodeTracker& node_tracker,
-                                   RetentionDriver& retention_driver)
+                                   RetentionDriver& retention_driver,
+                                   VersionCheck check_log_versions)
     : runtime_(runtime),
       state_(state),
       dispatcher_(dispatcher),
@@ -60,7 +61,8 @@ OperationHandler::OperationHandler(Runtime& runtime, const ClusterState& state,
       topology_changer_(topology_changer),
       driver_(driver),
       node_tracker_(node_tracker),
-      retention_driver_(retention_driver) {}
+      retention_driver_(retention_driver),
+      check_log_versions_(std::move(check_log_versions)) {}
 
 template <typename Request, typename Response>
 Task<StatusOr<Response>> OperationHandler::HandleRequest(Method<Request, Response> method,
@@ -199,8 +201,13 @@ Task<StatusOr<proto::AddUsedOffsetsResponse>> OperationHandler::AddUsedOffsets(
 Task<StatusOr<proto::FinalizeUpgradeResponse>> OperationHandler::FinalizeUpgrade(
     const proto::FinalizeUpgradeRequest& request) {
   if (request.cluster_version() > state_.GetTopology()->GetMessage().cluster_version()) {
-    if (!state_.GetTopology()->HasFeature(kUnrecordedTimesFeature) &&
-        CheckFinalize(state_.GetTopology()->GetMessage(), request.cluster_version()).ok()) {
+    // Otherwise the command fails, and names the processes.
+    const bool is_allowed =
+        CheckFinalize(state_.GetTopology()->GetMessage(), request.cluster_version()).ok();
+    if (is_allowed && check_log_versions_) {
+      CO_RETURN_IF_ERROR(co_await check_log_versions_(request.cluster_version()));
+    }
+    if (is_allowed && !state_.GetTopology()->HasFeature(kUnrecordedTimesFeature)) {
       const auto change = MarkStoredTimesAsUnrecorded(state_, runtime_.clock.GetWallTimeUs());
       CO_RETURN_IF_ERROR(co_await topology_changer_.AddUsedOffsets(change));
     }

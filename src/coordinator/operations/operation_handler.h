@@ -14,10 +14,12 @@ namespace waybill {
 // node.
 class OperationHandler {
  public:
+  using VersionCheck = std::function<Task<Status>(ClusterVersion)>;  // May be null.
+
   OperationHandler(Runtime& runtime, const ClusterState& state, Dispatcher& dispatcher,
                    const RequestHandler& request_handler, TopologyChanger& topology_changer,
                    OperationDriver& driver, const NodeTracker& node_tracker,
-                   RetentionDriver& retention_driver);
+                   RetentionDriver& retention_driver, VersionCheck check_log_versions);
 
   void AddMethods(RpcServer& server);
 
@@ -61,6 +63,7 @@ class OperationHandler {
   OperationDriver& driver_;
   const NodeTracker& node_tracker_;
   RetentionDriver& retention_driver_;
+  const VersionCheck check_log_versions_;
   // Submissions take turns, so that each is checked against all earlier ones.
   bool is_submitting_ = false;
   Signal submission_ended_;

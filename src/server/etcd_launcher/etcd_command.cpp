@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "common/bytes.h"
+#include "common/integer_text.h"
 #include "common/url.h"
 #include "http/addresses.h"
 #include "process/system.h"
@@ -12,6 +13,10 @@
 
 namespace waybill {
 namespace {
+
+// etcd uses the token only to derive the ids of a new cluster, so it can also name the launcher's
+// version.
+constexpr std::string_view kTokenFlagPrefix = "--initial-cluster-token=waybill-";
 
 std::string GetTrustAnchorsPath(const EtcdConfig& config) {
   return config.data_directory + "/trust-anchors.pem";
@@ -58,7 +63,7 @@ std::vector<std::string> BuildEtcdArguments(const EtcdConfig& config,
       "--listen-peer-urls=" + config.MakeMemberUrl(config.peer_listen_address),
       "--initial-advertise-peer-urls=" + config.GetPeerUrl(),
       "--initial-cluster=" + members,
-      fmt::format("--initial-cluster-token=waybill-{:016x}", initial_cluster.token),
+      fmt::format("{}v{}-{:016x}", kTokenFlagPrefix, kMaxClusterVersion, initial_cluster.token),
       fmt::format("--initial-cluster-state={}", initial_cluster.is_new ? "new" : "existing"),
       // etcd's check refuses a learner while a voter is down, and for 5 s after one has connected.
       // The launcher and `coordinator replace` check the quorum themselves.
@@ -83,6 +88,15 @@ std::vector<std::string> BuildEtcdArguments(const EtcdConfig& config,
   };
   if (config.security.UsesTls()) AddTlsArguments(config, arguments);
   return arguments;
+}
+
+bool HasOlderLauncher(std::string_view command_line, ClusterVersion version) {
+  const size_t index = command_line.find(kTokenFlagPrefix);
+  if (index == std::string_view::npos) return false;
+  const std::string_view token = command_line.substr(index + kTokenFlagPrefix.size());
+  // Release 3 names no version.
+  return !token.starts_with('v') ||
+         ParseInteger<ClusterVersion>(token.substr(1, token.find('-') - 1)) < version;
 }
 
 std::vector<std::string> BuildEtcdEnvironment(std::vector<std::string> environment) {

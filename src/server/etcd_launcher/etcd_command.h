@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/version.h"
 #include "etcd/etcd_admin.h"
 #include "process/server_tls.h"
 
@@ -45,6 +46,9 @@ struct EtcdInitialCluster {
 std::vector<std::string> BuildEtcdArguments(const EtcdConfig& config,
                                             const EtcdInitialCluster& initial_cluster,
                                             Duration election_timeout);
+
+// Whether command_line has the arguments of a launcher that does not support version.
+bool HasOlderLauncher(std::string_view command_line, ClusterVersion version);
 
 // environment and the result hold "NAME=VALUE" strings.
 std::vector<std::string> BuildEtcdEnvironment(std::vector<std::string> environment);

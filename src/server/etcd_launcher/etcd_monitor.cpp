@@ -10,6 +10,7 @@
 #include "http/http_client.h"
 #include "rpc/liveness.h"
 #include "runtime/task_group.h"
+#include "server/etcd_launcher/etcd_command.h"
 #include "server/etcd_launcher/peer_probe.h"
 
 namespace waybill {
@@ -269,6 +270,29 @@ void EtcdMonitor::AddClusterStatus(proto::ClusterStatusResponse& status) const {
       if (!IsConnected(member, peer)) entry.add_disconnected_endpoints(peer_endpoint);
     }
   }
+}
+
+// A launcher does not register, but its etcd publishes the command line of the current run.
+Task<> EtcdMonitor::AddIfLauncherIsOlder(std::string endpoint, ClusterVersion version,
+                                         std::set<std::string>& endpoints) {
+  const auto client = CreateClient(runtime_, endpoint, tls_);
+  if (!client.ok()) co_return;
+  const StatusOr<std::string> text = co_await (*client)->FetchBody({.target = "/debug/vars"});
+  if (text.ok() && HasOlderLauncher(*text, version)) endpoints.insert(endpoint);
+}
+
+Task<Status> EtcdMonitor::CheckLauncherVersions(ClusterVersion version) {
+  std::set<std::string> older_endpoints;
+  TaskGroup members;
+  for (const std::string& endpoint : log_.ListEndpoints()) {
+    members.Spawn(AddIfLauncherIsOlder(endpoint, version, older_endpoints));
+  }
+  co_await members.WaitForAll();
+  if (older_endpoints.empty()) co_return OkStatus();
+  co_return MakeError(StatusCode::kFailedPrecondition,
+                      "cannot finalize cluster version {}; first restart `waybill etcd` with the "
+                      "new binary for the members at {}",
+                      version, fmt::join(older_endpoints, ", "));
 }
 
 Task<> EtcdMonitor::AddMetrics(MetricSet& metrics) {

@@ -2,7 +2,9 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
+#include "common/version.h"
 #include "coordinator/log/etcd_leadership.h"
 #include "coordinator/log/etcd_log.h"
 #include "metrics/metric_set.h"
@@ -29,6 +31,8 @@ class EtcdMonitor {
   Task<StatusOr<proto::CheckEtcdMembersResponse>> CheckMembers(
       proto::CheckEtcdMembersRequest request);
   void AddLatencies(proto::ControlHostReport& report) const;
+  // Fails with kFailedPrecondition if a voter that answers has a launcher without version.
+  Task<Status> CheckLauncherVersions(ClusterVersion version);
 
  private:
   struct Quota {
@@ -59,6 +63,8 @@ class EtcdMonitor {
   bool IsConnected(const Member& member, const Member& peer) const;
   Task<> PollSyncLatency();
   void RecordNames(const etcd::MemberListResponse& list);
+  Task<> AddIfLauncherIsOlder(std::string endpoint, ClusterVersion version,
+                              std::set<std::string>& endpoints);
   Task<> AddMemberMetrics(std::string endpoint, MetricSet& metrics);
   Task<std::optional<double>> GetQuota(std::string endpoint);
 
