@@ -40,3 +40,4 @@ query that names few fields could keep only those. Not profiled.
 `benchmarks/cluster/latest_queries.py` compares every returned row with SQLite's. For 10 million shipments with one to three random
 events each, on 2 x 3 nodes, both answers were equal, and no node exceeded 113 MiB. That single run was at a load average of 150 to 200 on 32 cores:
 187,032 shipments of one customer in exception took 24 s, and 2,116,879 without a recent scan 132 s.
+A second run, with new random events and at a load average of about 100, was equal too: 187,944 shipments in 6.7 s and 2,117,915 in 27 s, within 110 MiB.

@@ -20,3 +20,8 @@ would need a proxy before etcd, or regular restarts. Replacing the CA, the remed
 | The launcher ends TLS, and forwards to a Unix socket | Every commit would cross the launcher, and to cover the peer port so would each replication. Its stalls would become etcd's. |
 | The launcher shuts down old sockets through `pidfd_getfd` | It bounds only the age, needs the right to trace etcd, and cuts the coordinators' calls in flight. |
 | A daily restart | It bounds only the age, at three leader or connection changes a day. |
+
+The first option is the only one that ends a connection at the expiry, and was considered again for release 4. It needs ALPN and Unix
+sockets in the runtime, and turns a stopped member's refused connection into an accepted one, on which the failover timings rest. A coordinator's
+certificate would still keep its connection to the peer port. And an expiry bounds no misuse: until then, the same certificate can add an
+API key or an etcd member that outlasts it.
