@@ -88,6 +88,6 @@ A member that does not answer is not checked, so that a dead control host does n
 
 ## Configuration keys
 
-`local upgrade` stopped a process, and then neither binary started beside an unknown key. It now first runs the target binary with the
-process's arguments and an empty `--name`. Every release reads the file and then refuses the name, so this also protects a rollback to
-release 3, for which a new flag such as `--check-config` would come too late.
+`local upgrade` stops a process, and then neither binary starts beside an unknown key. I built a check that first ran the target binary with the
+process's arguments and an empty `--name`, which every release refuses only after it has read the file. It passed the known issue's test, and a
+rollback to release 3 too. It was rejected, because it starts a server as a probe and decides on the text of an error. The bug is open.
