@@ -22,7 +22,6 @@ ConnectionAdmission::ConnectionAdmission(RequestAdmission& shared, std::string_v
 
 // If the client has left, the latency is a lower bound, and the shards may still work on its batch.
 ConnectionAdmission::~ConnectionAdmission() {
-  running_commit_count -= outlier_timer_.sequence != 0;
   clock_.CancelTimer(outlier_timer_);
   const Duration latency = clock_.GetTime() - body_end_time_.value_or(clock_.GetTime());
   if (cost_ == 0 || latency <= shared_.write_limit.GetTargetLatency()) return;
@@ -48,7 +47,6 @@ Task<Status> ConnectionAdmission::AdmitWrite(const ServerRequest& request,
   cost_ = std::min(size + kRequestCost, RequestAdmission::kMaxBatchCost);
   CO_ASSIGN_OR_RETURN(ticket_,
                       co_await shared_.writes.Acquire({cost_, ComputeFlowId(request, size)}));
-  ++running_commit_count;
   outlier_timer_ = clock_.StartTimer(clock_.GetTime() + shared_.write_limit.GetOutlierLatency(),
                                      [this] { ticket_.reset(); });
   co_return OkStatus();
@@ -62,7 +60,6 @@ void ConnectionAdmission::RecordResponse(const ServerResponse& response) {
     shared_.write_limit.RecordBatch(*end_time - *body_end_time_, cost_, clock_.GetWallTimeUs(),
                                     shared_.writes);
   }
-  running_commit_count -= outlier_timer_.sequence != 0;
   clock_.CancelTimer(std::exchange(outlier_timer_, {}));
   ticket_.reset();
   body_end_time_.reset();

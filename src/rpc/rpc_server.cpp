@@ -205,7 +205,6 @@ Status RpcServer::StartCall(const IncomingCall& call, std::string_view payload) 
                                           running_call_count_, running_request_byte_count_));
   }
   ++running_call_count_;
-  running_commit_count += header.payload_size > 2000;
   running_request_byte_count_ += header.payload_size;
   method->second(call, payload);
   return OkStatus();
@@ -214,7 +213,6 @@ Status RpcServer::StartCall(const IncomingCall& call, std::string_view payload) 
 void RpcServer::FinishCall(const IncomingCall& call,
                            const StatusOr<const google::protobuf::MessageLite*>& response) {
   --running_call_count_;
-  running_commit_count -= call.header.payload_size > 2000;
   running_request_byte_count_ -= call.header.payload_size;
   const std::shared_ptr<Session> session = call.session.lock();
   if (session == nullptr) return;

@@ -15,13 +15,6 @@ using Duration = std::chrono::nanoseconds;
 using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 using Callback = absl::AnyInvocable<void()>;
 
-inline int GetSwitch(const char* name, int default_value) {
-  const char* const text = getenv(name);
-  return text != nullptr ? atoi(text) : default_value;
-}
-// Admitted batches, and running calls of over 2,000 bytes.
-inline thread_local int running_commit_count = 0;
-
 struct TimerId {
   TimePoint deadline;
   uint64_t sequence = 0;  // Zero: no timer.

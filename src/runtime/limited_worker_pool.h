@@ -13,12 +13,11 @@ namespace waybill {
 class LimitedWorkerPool final : public WorkerPool,
                                 public std::enable_shared_from_this<LimitedWorkerPool> {
  public:
-  LimitedWorkerPool(WorkerPool& workers, size_t max_running_count, bool is_lifo = false)
-      : workers_(workers), max_running_count_(max_running_count), is_lifo_(is_lifo) {}
+  LimitedWorkerPool(WorkerPool& workers, size_t max_running_count)
+      : workers_(workers), max_running_count_(max_running_count) {}
 
   void SubmitJob(Lane lane, Callback work, Callback on_done) override {
-    queued_jobs_.insert(is_lifo_ ? queued_jobs_.begin() : queued_jobs_.end(),
-                        {lane, std::move(work), std::move(on_done)});
+    queued_jobs_.push_back({lane, std::move(work), std::move(on_done)});
     StartNextJob();
   }
 
@@ -44,7 +43,6 @@ class LimitedWorkerPool final : public WorkerPool,
 
   WorkerPool& workers_;
   const size_t max_running_count_;
-  const bool is_lifo_;
   size_t running_count_ = 0;
   std::deque<Job> queued_jobs_;
 };

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <thread>
-
 #include "runtime/admission_queue.h"
 
 namespace waybill {
@@ -12,7 +10,7 @@ class LoopAdmission {
  public:
   // After 500 ms a gateway still has time for another replica.
   explicit LoopAdmission(Clock& clock)
-      : clock_(clock), queue_(clock, "the event loop", GetSwitch("LOOKUP_COUNT", 8), 500ms, 8192) {}
+      : clock_(clock), queue_(clock, "the event loop", /*capacity=*/8, 500ms, 8192) {}
   ~LoopAdmission() { clock_.CancelTimer(timer_); }
 
   // Returns whether a lookup may start now.
@@ -28,22 +26,9 @@ class LoopAdmission {
   bool HoldTicket(AdmissionQueue::Ticket ticket) {
     if (!ticket) return false;
     if (tickets_.empty())
-      timer_ = clock_.StartTimer(clock_.GetTime(),
-                                 [this] { EndIteration(GetSwitch("LOOKUP_HOLD_MS", 0)); });
+      timer_ = clock_.StartTimer(clock_.GetTime(), [this] { tickets_.clear(); });
     tickets_.push_back(std::move(ticket));
     return true;
-  }
-
-  void EndIteration(int max_hold_ms) {
-    if (running_commit_count > 0 && max_hold_ms > 0) {
-      timer_ =
-          clock_.StartTimer(clock_.GetTime() + 1ms, [=, this] { EndIteration(max_hold_ms - 1); });
-      return;
-    }
-    // 1: while lookups wait. 2: always.
-    if (GetSwitch("LOOKUP_YIELD", 0) + int(queue_.GetWaiterCount() > 0) >= 2)
-      std::this_thread::yield();
-    tickets_.clear();
   }
 
   Clock& clock_;

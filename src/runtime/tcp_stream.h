@@ -26,8 +26,8 @@ struct TcpContext {
   // For TlsStream.
   std::vector<char> plaintext_buffer;
   size_t tls_handshake_count = 0;
-  std::shared_ptr<WorkerPool> client_handshake_threads = std::make_shared<LimitedWorkerPool>(
-      helper_threads, GetSwitch("HANDSHAKE_COUNT", 2), GetSwitch("HANDSHAKE_LIFO", 0) != 0);
+  std::shared_ptr<WorkerPool> client_handshake_threads =
+      std::make_shared<LimitedWorkerPool>(helper_threads, /*max_running_count=*/2);
 };
 
 class TcpStream final : public Connection, private EventSource {

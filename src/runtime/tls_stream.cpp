@@ -191,7 +191,7 @@ void TlsStream::StartHandshakeStep(std::string_view input) {
   WorkerPool& threads =
       is_from_client ? *context_.client_handshake_threads : context_.helper_threads;
   threads.SubmitJob(
-      is_from_client && GetSwitch("HANDSHAKE_NICE", 1) != 0 ? Lane::kBackground : Lane::kCompute,
+      is_from_client ? Lane::kBackground : Lane::kCompute,
       [handshake = handshake_] { handshake->RunStep(); },
       [this, handshake = handshake_] {
         if (!handshake->is_ended) FinishHandshakeStep();
