@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "runtime/limited_worker_pool.h"
+#include "backup/limited_worker_pool.h"
 #include "runtime/runtime.h"
 #include "storage/job_runner.h"
 

@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "runtime/host_resolver.h"
-#include "runtime/limited_worker_pool.h"
 #include "runtime/network.h"
 #include "runtime/reactor.h"
 #include "runtime/socket_address.h"
+#include "runtime/worker_pool.h"
 
 namespace waybill::internal {
 
@@ -26,8 +26,6 @@ struct TcpContext {
   // For TlsStream.
   std::vector<char> plaintext_buffer;
   size_t tls_handshake_count = 0;
-  std::shared_ptr<WorkerPool> client_handshake_threads =
-      std::make_shared<LimitedWorkerPool>(helper_threads, /*max_running_count=*/2);
 };
 
 class TcpStream final : public Connection, private EventSource {

@@ -185,14 +185,8 @@ void TlsStream::StartHandshakeStep(std::string_view input) {
   handshake_->input = input;
   handshake_->has_started = handshake_->is_step_running = true;
   UpdateSocketReading();
-  // Any number of clients may connect, so their handshakes take turns, at a low priority.
-  const bool is_from_client =
-      handshake_->server_host.empty() && !handshake_->tls->GetPolicy().is_mutual;
-  WorkerPool& threads =
-      is_from_client ? *context_.client_handshake_threads : context_.helper_threads;
-  threads.SubmitJob(
-      is_from_client ? Lane::kBackground : Lane::kCompute,
-      [handshake = handshake_] { handshake->RunStep(); },
+  context_.helper_threads.SubmitJob(
+      Lane::kCompute, [handshake = handshake_] { handshake->RunStep(); },
       [this, handshake = handshake_] {
         if (!handshake->is_ended) FinishHandshakeStep();
       });
