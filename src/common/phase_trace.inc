@@ -1,6 +1,6 @@
 // Prototype: a sampled trace of writes and lookups, and settings that alternate within one run.
 // WAYBILL_TRACE names the trace's directory. WAYBILL_VARIANTS is "a=1,b=2;a=0": one variant for
-// each 3 s of the wall clock.
+// each 6 s of the wall clock.
 #pragma once
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -14,6 +14,8 @@
 #include <sstream>
 #include <string>
 #include <vector>
+
+#include "common/phase_trace.inc"
 
 namespace waybill::phase_trace {
 
@@ -68,7 +70,7 @@ inline int64_t GetSetting(const char* name, int64_t default_value) {
     return result;
   }();
   if (variants.empty()) return default_value;
-  const auto& values = variants[GetWallTimeUs() / 3000000 % variants.size()];
+  const auto& values = variants[GetWallTimeUs() / 6000000 % variants.size()];
   const auto found = values.find(name);
   return found == values.end() ? default_value : found->second;
 }

@@ -149,7 +149,7 @@ bool GroupCommitter::IsLastWriter() const {
 Task<Status> GroupCommitter::PrepareToCommit() {
   const bool is_takeover = !IsLastWriter();
   // A handover brings the head with it, and no other replica contends.
-  const bool may_have_rival = is_takeover && !peers_.IsNamedSuccessor();
+  const bool may_have_rival = is_takeover && !(pt::GetSetting("named", 1) && peers_.IsNamedSuccessor());
   if (may_have_rival && peers_.CheckCanCommit().ok()) co_await peers_.RefreshPeers();
   const TimePoint now = context_.GetTime();
   // The cutover may still be on its way into the log, and a sync is appended after it.
