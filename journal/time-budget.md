@@ -101,3 +101,8 @@ One cluster switched among the variants every 3 s, three times each. The interva
 - **The bypass works.** No batch passed a relay. Forced through the relays, a run had 161 / 405, with the slow appender above.
 - **A wrong guess: the lookups' messages slow the writes.** Without lookups, a run had 95 / 270.
 - **A wrong guess: tokens load the appender.** Only 0.5% of the lookups waited for a coordinator, with 165 calls a second.
+
+## Questions after the change
+
+With [roles on the least disturbed machines](role-placement.md): how does 48 x 3 compare with release 3? What do a slow machine and a failed relay cost on a
+real network? Does peak season hold? And do 30 minutes with large merges, whose 68 GB fit on no single machine here, end with an exact count?
