@@ -8,8 +8,6 @@
 #include "manifest/topology_delta.h"
 #include "manifest/upgrade_rules.h"
 
-#include "common/phase_trace.inc"
-
 namespace waybill {
 namespace {
 
@@ -132,8 +130,6 @@ Task<StatusOr<proto::RemoveCoordinatorResponse>> RequestHandler::HandleRemoveCoo
 Task<StatusOr<proto::CommitResponse>> RequestHandler::HandleCommit(proto::CommitRequest request) {
   CO_RETURN_IF_ERROR(CheckInitialized());
   Decision<proto::CommitOutcome> decision;
-  const uint64_t traced_serial = request.added().empty() ? 0 : request.added(0).id().serial();
-  pt::Add(pt::kCommitArrived, traced_serial);
   const auto command = [&](RecordBuilder& builder) {
     decision = builder.AddCommit(request);
     return decision.has_value();
@@ -149,7 +145,6 @@ Task<StatusOr<proto::CommitResponse>> RequestHandler::HandleCommit(proto::Commit
   proto::CommitResponse response;
   FillHeader(response.mutable_header());
   response.set_outcome(outcome);
-  pt::Add(pt::kCommitEnd, traced_serial, state_.GetIndex());
   CO_RETURN_IF_ERROR(state_.FillUpdate(request.cursor(), response.mutable_update()));
   co_return response;
 }
@@ -161,9 +156,6 @@ Task<StatusOr<proto::CommitGroupResponse>> RequestHandler::HandleCommitGroup(
   const Urgency urgency = request.commits().empty() ? Urgency::kImmediate
                                                     : cohorts_.AddCall(request.commits(0).cohort());
   std::vector<proto::CommitOutcome> outcomes;
-  for (const auto& commit : request.commits()) {
-    if (!commit.added().empty()) pt::Add(pt::kCommitArrived, commit.added(0).id().serial());
-  }
   const auto command = [&](RecordBuilder& builder) {
     outcomes.clear();
     for (const proto::CommitRequest& commit : request.commits()) {
@@ -182,7 +174,6 @@ Task<StatusOr<proto::CommitGroupResponse>> RequestHandler::HandleCommitGroup(
   for (int index = 0; index < request.commits_size(); ++index) {
     const proto::CommitRequest& commit = request.commits(index);
     proto::CommitResponse& result = *response.add_commits();
-    if (!commit.added().empty()) pt::Add(pt::kCommitEnd, commit.added(0).id().serial(), state_.GetIndex());
     if (outcomes[index] != proto::COMMIT_OUTCOME_UNSPECIFIED &&
         CheckCanUpdate(commit.sender()).ok() &&
         !UpdatePacer::IsLarge(state_.GetUpdateSize(commit.cursor())) &&
@@ -237,7 +228,6 @@ Task<StatusOr<proto::ResolvePartsResponse>> RequestHandler::HandleResolveParts(
 Task<StatusOr<proto::SyncResponse>> RequestHandler::HandleSync(proto::SyncRequest request) {
   CO_RETURN_IF_ERROR(CheckInitialized());
   CO_RETURN_IF_ERROR(CheckSyncRequest(request));
-  pt::Add(pt::kSyncArrived, request.mode());
   if (CanAnswerWithoutWrite(request)) co_return co_await MakeSyncResponse(request, false);
 
   const bool is_periodic = request.mode() == proto::SYNC_MODE_PERIODIC;

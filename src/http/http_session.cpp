@@ -7,8 +7,6 @@
 #include "common/large_buffer.h"
 #include "common/log.h"
 
-#include "common/phase_trace.inc"
-
 namespace waybill {
 namespace {
 
@@ -174,7 +172,6 @@ void HttpSession::StartRequest() {
 }
 
 size_t HttpSession::ParseInput(std::string_view bytes) {
-  if (received_size_ == 0 && bytes.starts_with("POST")) pt::Add(pt::kHttpStart);
   if (received_size_ == 0) admission_.RecordRequestStart();
   size_t size = parser_->ParseBytes(bytes);
   if (parser_->IsPaused() && ClassifyTarget(request_.target) == Endpoint::kIngest) {

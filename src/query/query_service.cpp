@@ -13,8 +13,6 @@
 #include "query/query_job.h"
 #include "query/scan_execution.h"
 
-#include "common/phase_trace.inc"
-
 namespace waybill {
 namespace {
 
@@ -202,11 +200,8 @@ Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(proto::Time
   if (request.has_after()) lookup.after = FromProto(request.after());
   lookup.after_ties = FromProto(request.returned_ties());
 
-  const bool is_traced = pt::IsSampledLookup(lookup.hash);
-  if (is_traced) pt::Add(pt::kLookupArrived, lookup.hash);
   const HashRange hash_range{lookup.hash, lookup.hash};
   CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(hash_range, request.options()));
-  if (is_traced) pt::Add(pt::kLookupFresh, lookup.hash);
   const TimePoint start_time = runtime_.clock.GetTime();
   if (snapshots_.GetDirectoryRuns() != nullptr) {
     CO_ASSIGN_OR_RETURN(std::vector<KeyMatch> matches, co_await ProbeDirectory({lookup.hash}));
@@ -222,7 +217,6 @@ Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(proto::Time
         return ReadTimeline(lookup, limit, context);
       },
       has_part_files, std::move(caller));
-  if (is_traced) pt::Add(pt::kLookupRead, hash_range.first);
   if (lookup_observer_) lookup_observer_(runtime_.clock.GetTime() - start_time);
   if (response.ok()) response->set_manifest_version(version);
   co_return response;

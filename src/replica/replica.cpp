@@ -5,8 +5,6 @@
 #include "manifest/pending_parts.h"
 #include "replica/erasure_loader.h"
 
-#include "common/phase_trace.inc"
-
 namespace waybill {
 namespace {
 
@@ -299,15 +297,11 @@ Task<Status> Replica::StoreInsertPart(proto::ReplicateRequest request) {
   for (const proto::WriteReceipt& receipt : request.receipts()) {
     receipts.push_back({receipt.write_id(), receipt.inserted_count()});
   }
-  const uint64_t traced_serial = info.id.serial;
-  pt::Add(pt::kReplicateArrived, traced_serial);
   writer_.GetCommitter().GetReceipts().AddPart(info.id, std::move(receipts));
   CO_ASSIGN_OR_RETURN(auto stored,
                       state_.AddInsertPart(std::move(part), request.expected_head_version()));
-  const Status status = co_await context_.store.WaitUntilDurable(
-      std::move(stored), context_.GetTime() + kInsertSyncTimeout);
-  pt::Add(pt::kReplicateSynced, traced_serial);
-  co_return status;
+  co_return co_await context_.store.WaitUntilDurable(std::move(stored),
+                                                     context_.GetTime() + kInsertSyncTimeout);
 }
 
 }  // namespace waybill

@@ -8,8 +8,6 @@
 #include "router/direct_status.h"
 #include "router/read_continuation.h"
 
-#include "common/phase_trace.inc"
-
 namespace waybill {
 namespace {
 
@@ -88,10 +86,7 @@ Task<WriteResult> Router::WriteRows(std::string rows, std::vector<uint64_t> orde
 
 Task<StatusOr<proto::TimelineResponse>> Router::ReadTimeline(proto::TimelineRequest request) {
   const uint64_t hash = HashShipmentId(request.shipment_id());
-  if (pt::IsSampledLookup(hash)) pt::Add(pt::kLookupSent, hash);
-  auto response = co_await reader_.ReadShard(kTimelineMethod, {hash, hash}, std::move(request), kPointReadPolicy);
-  if (pt::IsSampledLookup(hash)) pt::Add(pt::kLookupEnd, hash);
-  co_return response;
+  return reader_.ReadShard(kTimelineMethod, {hash, hash}, std::move(request), kPointReadPolicy);
 }
 
 Task<StatusOr<int64_t>> Router::WaitForLatestHorizonUs() {

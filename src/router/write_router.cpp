@@ -9,8 +9,6 @@
 #include "rpc/error_codec.h"
 #include "runtime/task_group.h"
 
-#include "common/phase_trace.inc"
-
 namespace waybill {
 namespace {
 
@@ -67,7 +65,7 @@ struct WriteRouter::BatchWrite {
                             HashRange hash_range) const {
     const std::array values = {id, hash_range.first, hash_range.last,
                                uint64_t(&piece - shard.first_piece)};
-    return {piece, hash_range, (ComputeChecksum(GetValueBytes(values)) & ~2ull) | 1 | (id % 8 == 0 ? 2 : 0)};
+    return {piece, hash_range, ComputeChecksum(GetValueBytes(values)) | 1};
   }
 
   AttemptHistory GetHistory(const PieceWrite& write, TimePoint now) const {
@@ -76,7 +74,6 @@ struct WriteRouter::BatchWrite {
 
   void RecordOutcome(const PieceWrite& write, const proto::WriteResponse* response,
                      TimePoint time) {
-    if (pt::IsSampledWrite(write.write_id)) pt::Add(pt::kShareAnswered, write.write_id, id);
     may_have_saved_rows |= response != nullptr || write.attempts.has_unknown_outcome;
     ++(response != nullptr && response->is_idle() ? idle_response_count : busy_response_count);
     if (response != nullptr) confirmation_time = std::max(confirmation_time, time);
@@ -139,7 +136,6 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t>
   if (batch.rows->GetRowCount() < kMaxLingeringRowCount) co_await LingerIfBusy();
   batch.is_live = !IsLateBatch(*batch.rows);
   batch.start_time = clock.GetTime();
-  pt::Add(pt::kBatchStart, batch.id);
   const auto& shards = batch.topology->GetMessage().shards();
   batch.shards = std::vector<ShardWrite>(shards.size());
   for (int index = 0; index < shards.size(); ++index) {
@@ -168,7 +164,6 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t>
     }
   }
   co_await batch.senders.WaitForAll();
-  pt::Add(pt::kBatchEnd, batch.id, batch.is_relayed);
   // The majority decides, because a writer that has stalled counts its backlog as a high rate.
   idle_end_time_ = batch.idle_response_count > batch.busy_response_count
                        ? clock.GetTime() + kRecentWriteAge

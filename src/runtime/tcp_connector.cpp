@@ -11,8 +11,6 @@
 
 #include "runtime/signal.h"
 
-#include "common/phase_trace.inc"
-
 namespace waybill::internal {
 namespace {
 
@@ -55,7 +53,6 @@ int OpenSocket(const SocketAddress& address) {
   if (descriptor < 0) return descriptor;
   constexpr int kEnabled = 1;
   setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &kEnabled, sizeof kEnabled);
-  setsockopt(descriptor, SOL_SOCKET, SO_TIMESTAMP, &kEnabled, sizeof kEnabled);
   setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &kEnabled, sizeof kEnabled);
   return descriptor;
 }

@@ -11,8 +11,6 @@
 #include "common/bytes.h"
 #include "runtime/tcp_connector.h"
 
-#include "common/phase_trace.inc"
-
 namespace waybill::internal {
 namespace {
 
@@ -191,14 +189,8 @@ bool TcpStream::ReadAvailableBytes() {
        ++read_count) {
     const std::span<char> buffer = context_.receive_buffer.first(std::min(
         context_.receive_buffer.size(), skipped_size_ > 0 ? skipped_size_ : max_read_size_));
-    iovec vector{buffer.data(), buffer.size()};
-    alignas(cmsghdr) char control[64];
-    msghdr message{.msg_iov = &vector, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
-    const ssize_t size = recvmsg(GetDescriptor(), &message, skipped_size_ > 0 ? MSG_TRUNC : 0);
-    if (const cmsghdr* header = size > 0 ? CMSG_FIRSTHDR(&message) : nullptr) {
-      const auto* time = reinterpret_cast<const timeval*>(CMSG_DATA(header));
-      pt::receive_time_us = time->tv_sec * 1000000ll + time->tv_usec;
-    }
+    const ssize_t size =
+        recv(GetDescriptor(), buffer.data(), buffer.size(), skipped_size_ > 0 ? MSG_TRUNC : 0);
     if (size > 0) {
       skipped_size_ -= std::min<size_t>(skipped_size_, size);
       handler_->HandleData({buffer.data(), size_t(size)});

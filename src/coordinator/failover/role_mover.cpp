@@ -8,8 +8,6 @@
 #include "health/slow_machines.h"
 #include "runtime/task_group.h"
 
-#include "common/phase_trace.inc"
-
 namespace waybill {
 namespace {
 
@@ -77,12 +75,8 @@ Task<> RoleMover::RunLoop() {
     const ControlHost* successor = nullptr;
     if (slowness_.IsSlow(now)) {
       successor = SelectSuccessor(hosts);
-    } else if (now >= std::max(follower_.GetRunStartTime(), next_handover_time) + pt::GetSetting("succession_s", kMinRunDuration / 1s) * 1s) {
+    } else if (now >= std::max(follower_.GetRunStartTime(), next_handover_time) + kMinRunDuration) {
       successor = SelectLessDelayedSuccessor(hosts);
-      if (!pt::GetSetting("appender", 1)) {
-        const auto first = std::ranges::min_element(hosts, {}, &ControlHost::address);
-        successor = first == hosts.begin() || first->report.has_slowness() ? nullptr : &*first;
-      }
     }
     if (successor != nullptr && now >= next_handover_time) {
       co_await HandOverRoles(*successor, hosts);

@@ -4,8 +4,6 @@
 
 #include "common/log.h"
 
-#include "common/phase_trace.inc"
-
 namespace waybill {
 namespace {
 
@@ -52,7 +50,7 @@ Task<Status> Appender::SubmitCommand(Urgency urgency, Command command) {
   const TimePoint now = runtime_.clock.GetTime();
   TimePoint append_time = now;
   if (urgency == Urgency::kDelayable && IsActive()) append_time += kMaxSharingDelay;
-  if (urgency == Urgency::kIncomplete && IsActive()) append_time += pt::GetSetting("append_us", min_append_interval_ / 1us) * 1us;
+  if (urgency == Urgency::kIncomplete && IsActive()) append_time += min_append_interval_;
   if (append_time < append_time_) {
     append_time_ = append_time;
     wake_up_.NotifyAll();
@@ -171,7 +169,7 @@ Task<Status> Appender::RunAppendChain() {
 
 TimePoint Appender::GetChainTime() const {
   const bool can_chain = !queue_.empty() && !should_end_chain_ && suspension_count_ == 0 &&
-                         CanChangeCluster() && int64_t(pending_appends_.size()) < pt::GetSetting("appends", max_appends_in_flight_) &&
+                         CanChangeCluster() && pending_appends_.size() < max_appends_in_flight_ &&
                          pending_appends_.back().builder->CanPrecedeChainedRecord();
   return can_chain ? std::max(append_time_, earliest_append_time_) : TimePoint::max();
 }
@@ -188,7 +186,7 @@ void Appender::StartAppend() {
   pending.start_time = runtime_.clock.GetTime();
   pending.is_chained = !predecessors.empty();
   earliest_append_time_ =
-      std::max(earliest_append_time_ + pt::GetSetting("append_us", min_append_interval_ / 1us) * 1us, pending.start_time);
+      std::max(earliest_append_time_ + min_append_interval_, pending.start_time);
   RecordBuilder& builder =
       pending.builder.emplace(state, std::move(predecessors), previous_checksum);
   FillRecord(pending);
@@ -209,7 +207,6 @@ void Appender::StartAppend() {
   LogAppend append = pending.has_checkpoint_work ? checkpoint_writer_.MakeAppend(state, record)
                                                  : MakePlainAppend(record);
   pending.record = &record;
-  pt::Add(pt::kAppendStart, record.index(), append.record.size());
   pending.checksum = ComputeChecksum(append.record);
   pending.call.Spawn(SendAppend(pending, std::move(append)));
 }
@@ -217,7 +214,6 @@ void Appender::StartAppend() {
 Task<> Appender::SendAppend(PendingAppend& pending, LogAppend append) {
   const StatusOr<AppendResult>& result =
       pending.result.emplace(co_await log_.Append(std::move(append)));
-  pt::Add(pt::kAppendEnd, pending.record->index());
   should_end_chain_ |= !result.ok() || !result->is_appended;
   wake_up_.NotifyAll();
 }

@@ -9,8 +9,6 @@
 #include "gateway/endpoints.h"
 #include "gateway/rejection_log.h"
 
-#include "common/phase_trace.inc"
-
 namespace waybill {
 namespace {
 
@@ -183,7 +181,6 @@ void CountEvents(const ParsedBatch& batch, const WriteResult& result, RequestMet
 Status CheckIngestParameters(const EndpointCall& call) { return GetBatchOptions(call).status(); }
 
 EndpointResult IngestEvents(EndpointCall& call) {
-  pt::Add(pt::kParseStart);
   CO_ASSIGN_OR_RETURN(BatchOptions options, GetBatchOptions(call));
   // HTTP defines such a body as empty, so a 200 would acknowledge events that were never read.
   if (call.request.lacks_body_length) {

@@ -6,8 +6,6 @@
 #include "replica/peers/peer_group.h"
 #include "rpc/liveness.h"
 
-#include "common/phase_trace.inc"
-
 namespace waybill {
 namespace {
 
@@ -126,8 +124,8 @@ NodeId PeerGroup::ChooseSuccessor() const {
     if (peer->node_id == standing_.successor_node_id) return peer->node_id;
     const MachineDelay delay{GetRecipient(*peer).address, peer->wake_up_delay_us};
     const bool is_preferred =
-        (peer->is_reclaiming_writer_role && (!pt::GetSetting("writer", 1) || MayMoveRole(own_delay, delay))) ||
-        (pt::GetSetting("writer", 1) && ShouldMoveRole(own_delay, delay) && context_.topology->HasFeature(kSuccessorFeature));
+        (peer->is_reclaiming_writer_role && MayMoveRole(own_delay, delay)) ||
+        (ShouldMoveRole(own_delay, delay) && context_.topology->HasFeature(kSuccessorFeature));
     if (is_preferred && (successor == nullptr || delay.mean_us < successor->wake_up_delay_us)) {
       successor = peer;
     }
@@ -142,7 +140,7 @@ void PeerGroup::UpdateStanding() {
 }
 
 bool PeerGroup::CanSucceedWriter() const {
-  return context_.GetTime() - unfit_time_ > pt::GetSetting("succession_s", kSuccessionDelay / 1s) * 1s && !context_.slowness->IsOnProbation();
+  return context_.GetTime() - unfit_time_ > kSuccessionDelay && !context_.slowness->IsOnProbation();
 }
 
 // Separate from the heartbeats, whose current round may be waiting for a slow link.

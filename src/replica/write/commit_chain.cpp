@@ -4,8 +4,6 @@
 
 #include "part/row_order.h"
 
-#include "common/phase_trace.inc"
-
 namespace waybill {
 namespace {
 
@@ -25,7 +23,7 @@ bool CommitChain::CanAddLink() const {
   const WriteOptions& options = context_.options.write;
   uint64_t byte_count = 0;
   for (const Link& link : links_) byte_count += link.part->GetInfo().byte_count;
-  return int64_t(links_.size()) < pt::GetSetting("parts", options.max_parts_in_flight) && byte_count < options.max_group_bytes &&
+  return links_.size() < options.max_parts_in_flight && byte_count < options.max_group_bytes &&
          IsUndecided(std::prev(links_.end()));
 }
 
@@ -101,7 +99,6 @@ Task<Status> CommitChain::TryCommit(LinkHandle link) {
                                    std::bind_front(&PeerGroup::NeedsAnotherRack, &peers_))) {
     co_return MakeError(StatusCode::kUnavailable, "too few replicas synced the part");
   }
-  pt::Add(pt::kPartQuorum, link->identity.id.serial);
   if (link->trace.attempt_count > 1 || context_.GetTime() < direct_end_time_) link->route = {};
   while (MayOvertakePredecessor(link)) co_await changed_.Wait();
 

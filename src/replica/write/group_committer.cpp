@@ -6,8 +6,6 @@
 #include "common/log.h"
 #include "runtime/backoff.h"
 
-#include "common/phase_trace.inc"
-
 namespace waybill {
 namespace {
 
@@ -123,8 +121,7 @@ Duration GroupCommitter::GetGroupInterval() const {
 }
 
 TimePoint GroupCommitter::GetNextStartTime() const {
-  const Duration interval = pt::GetSetting("interval_us", GetGroupInterval() / 1us) * 1us;
-  if (pt::GetSetting("aligned", 0)) return context_.GetTime() + interval - session_.GetClusterTimeUs() * 1us % interval;
+  const Duration interval = GetGroupInterval();
   const bool is_aligned = context_.options.write.commit_tick > Duration();
   return context_.GetTime() + interval -
          (is_aligned ? context_.runtime.clock.GetWallTimeUs() * 1us % interval : Duration());
@@ -149,7 +146,7 @@ bool GroupCommitter::IsLastWriter() const {
 Task<Status> GroupCommitter::PrepareToCommit() {
   const bool is_takeover = !IsLastWriter();
   // A handover brings the head with it, and no other replica contends.
-  const bool may_have_rival = is_takeover && !(pt::GetSetting("named", 1) && peers_.IsNamedSuccessor());
+  const bool may_have_rival = is_takeover && !peers_.IsNamedSuccessor();
   if (may_have_rival && peers_.CheckCanCommit().ok()) co_await peers_.RefreshPeers();
   const TimePoint now = context_.GetTime();
   // The cutover may still be on its way into the log, and a sync is appended after it.
@@ -218,9 +215,6 @@ Task<> GroupCommitter::StartGroup(SubmissionQueue group) {
       link->cohort = submission->cohort;
     }
     in_flight_.push_back(submission);
-    for (const auto& segment : submission->batch->GetSegments()) {
-      if (pt::IsSampledWrite(segment.write_id)) pt::Add(pt::kWriteJoined, segment.write_id, link->identity.id.serial);
-    }
     batches.push_back(submission->batch);
     trace.row_count += submission->batch->GetRows().size();
   }
@@ -244,7 +238,6 @@ Task<> GroupCommitter::StartGroup(SubmissionQueue group) {
     }
   }
   trace.encoding_end_time = trace.quorum_time = context_.GetTime();
-  pt::Add(pt::kPartEncoded, link->identity.id.serial);
   tasks_.Spawn(CommitGroup(std::move(group), link, std::move(built->inserted_counts)));
 }
 
@@ -262,11 +255,9 @@ Task<> GroupCommitter::CommitGroup(SubmissionQueue group, CommitChain::LinkHandl
     co_await SleepFor(context_.runtime.clock, backoff.GetNextDelay());
   }
   const CommitTrace trace = link->trace;
-  const uint64_t traced_serial = link->identity.id.serial;
   const auto first = std::ranges::find(in_flight_, group.front());
   in_flight_.erase(first, first + std::ssize(group));
   if (chain_.FinishLink(link)) {
-    pt::Add(pt::kPartCommitted, traced_serial);
     const TimePoint now = context_.GetTime();
     // A slow coordinator's answers are further apart, and a sync before each commit would double
     // the latency (journal/starvation.md).

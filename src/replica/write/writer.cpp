@@ -8,8 +8,6 @@
 #include "manifest/holder_digest.h"
 #include "manifest/retention.h"
 
-#include "common/phase_trace.inc"
-
 namespace waybill {
 namespace {
 
@@ -61,12 +59,6 @@ Writer::Writer(NodeContext& context, ShardState& state, CoordinatorSession& sess
 
 Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest request,
                                                          RpcServer::Caller caller) {
-  std::vector<uint64_t> traced_ids;
-  if (pt::IsSampledWrite(request.write_id())) traced_ids.push_back(request.write_id());
-  for (const auto& segment : request.segments()) {
-    if (pt::IsSampledWrite(segment.write_id())) traced_ids.push_back(segment.write_id());
-  }
-  for (const uint64_t id : traced_ids) pt::Add(pt::kWriteArrived, id);
   peers_.UpdateStanding();
   NodeId writer = peers_.ChooseWriter();
   if (writer != context_.node_id && !request.is_first_attempt() && request.hop_count() == 0) {
@@ -130,7 +122,6 @@ Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest req
   admitted_bytes_ -= byte_count;
   if (!response.ok()) co_return annotate_error(response.status());
   response->set_was_repeated(has_lost_reply);
-  for (const uint64_t id : traced_ids) pt::Add(pt::kWriteEnd, id);
   co_return response;
 }
 
@@ -249,7 +240,7 @@ bool Writer::RecordWrites(size_t write_count) {
                             ? options.commit_tick
                             : std::max(options.group_interval, committer_.GetGroupInterval() / 4);
   return double(std::max(write_count_, previous_write_count_)) * tick <
-         options.min_relayed_writes_per_tick * double(pt::GetSetting("bypass", 1)) * kRateInterval;
+         options.min_relayed_writes_per_tick * kRateInterval;
 }
 
 void Writer::FillCounts(const RowBatch::Segment& segment, uint64_t inserted_count,
