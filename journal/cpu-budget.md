@@ -4,7 +4,7 @@
 
 At 48 x 3 the standard load takes 13.5 to 14.0 cores, against 17.7 to 18.1 for release 3 (three alternating runs of 120 s). That is 0.76, and the
 goal is 0.6. The highest write rate and TLS miss their goals too. [No function is large](event-loop-cost.md), so this entry accounts by activity.
-**It removed none: the one change that was kept gains about 1% at the highest write rate.**
+**It removed none. The two changes that were kept gain about 1% at the highest write rate, and less at the standard load.**
 
 Unless stated, the figures are of commit 91135a23 on a 32-vCPU machine without other work, with a current compiler profile. The host withheld up
 to 7.4 cores in the first runs, and at most 0.6 in the others, apart from 2.4 in one of release 3's at 160 x 3.
@@ -88,6 +88,16 @@ Each attempt ran beside its predecessor on one processor, three times. The figur
 | The event time in the merge's tournament key | 0.05 | Colliding shipment hashes need a second comparison |
 
 Together with the second row above they would give about 4.1.
+
+The least block size of an insert part was tried in the same way, on parts of 208 rows as at 48 x 3, after the cluster runs. The times are relative to 64 rows.
+
+| rows in a block | bytes for a row | encoding | with the three replicas' recent rows, the first merge and its checks | a lookup in the part |
+|---|---|---|---|---|
+| 64 | 82.1 | | | |
+| **128** | 76.5 | -5.0%, -7.1%, -5.8% | -2.5%, -3.5%, -3.7% | +17%, +23%, +19% |
+| 256 | 72.3 | -6.7%, -7.6%, -7.3% | -3.8%, -3.6%, -4.9% | +55%, +74%, +60% |
+
+Most lookups take those rows from [the decoded ones](recent-rows.md), so 128 is cheaper overall, by about 0.04 cores.
 
 ## TLS
 

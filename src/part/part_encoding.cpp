@@ -47,9 +47,8 @@ PartEncoding ChooseFormat2Encoding(const MergeOutputSize& size) {
 
 PartEncoding ChooseInsertEncoding(uint16_t format_version, size_t row_count) {
   if (format_version == 1) return {.target_block_rows = 32};
-  // Larger blocks repeat fewer patterns, but a replica decodes whole blocks for its share of a
-  // part.
-  return {.target_block_rows = std::clamp<size_t>(row_count / 6, 64, 256)};
+  // Larger blocks repeat fewer patterns, but each read opens a whole block.
+  return {.target_block_rows = std::clamp<size_t>(row_count / 6, 128, 256)};
 }
 
 PartEncoding ChooseMergeEncoding(uint16_t format_version, const MergeOutputSize& size) {
