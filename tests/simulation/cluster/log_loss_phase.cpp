@@ -22,7 +22,9 @@ enum class ReplicaFault : uint8_t { kNone, kLostNode, kEarlyDamage, kLateDamage,
 // What the operator knows, and has been told by the earlier runs of `recover`.
 struct RecoveryState {
   const Server* faulty_node = nullptr;  // It is absent, emptied or damaged.
-  // A run has refused, and named faulty_node. No disk is rolled back in this phase.
+  // Only its underreplicated parts are damaged, so it seldom causes a refusal.
+  const Server* damaged_holder = nullptr;
+  // A run has refused, and named one of them. No disk is rolled back in this phase.
   bool allows_absent_nodes = false;
 };
 
@@ -134,7 +136,8 @@ Task<Status> RunRecovery(SimulationRun& run, RecoveryState& state) {
   if (may_be_refused && run.random.DrawBool(0.7)) options.timeout = kShortRecoverTimeout;
   Status status = (co_await RecoverCluster(run.cluster.GetClientRuntime(), options)).status();
   options.timeout = kRecoverTimeout;
-  if (may_be_refused && NamesAbsentNode(status, *state.faulty_node)) {
+  const Server* const node = state.faulty_node ? state.faulty_node : state.damaged_holder;
+  if (node != nullptr && !state.allows_absent_nodes && NamesAbsentNode(status, *node)) {
     spdlog::info("recover: {}", status.ToString());
     run.world.IncrementCounter("recovery.absent_node_named");
     options.allows_absent_nodes = state.allows_absent_nodes = true;
@@ -230,7 +233,10 @@ void RunLogLoss(SimulationRun& run, bool must_lose_holders) {
   Server& damaged_node = fault == kEarlyDamage ? *run.random.DrawElement(replicas) : *replicas[1];
   LoseLog(run, has_lag ? replicas[0] : nullptr);
   if (fault == kEarlyDamage) DamageNode(run, damaged_node);
-  if (fault == kLostHolders) RecoverWithoutHolders(run, damaged_node, *replicas[2]);
+  if (fault == kLostHolders) {
+    RecoverWithoutHolders(run, damaged_node, *replicas[2]);
+    state.damaged_holder = &damaged_node;
+  }
   const bool loses_node = fault == kLostNode;
   const Server* absent_node = nullptr;
   if (loses_node) {
