@@ -267,8 +267,12 @@ void ManifestChecker::ApplyAcceptedLoss(ShardModel& shard, const proto::ShardEdi
   }
 }
 
-bool ManifestChecker::HasAttempt(const ModelEvent& event, uint64_t order_version) {
-  if (event.attempted_order_versions.contains(order_version)) return true;
+bool ManifestChecker::HasAttempt(const ModelEvent& event, uint64_t order_version,
+                                 PartId excluded_id) {
+  const auto is_match = [&](const auto& attempt) {
+    return attempt.first == order_version && attempt.second != excluded_id;
+  };
+  if (std::ranges::any_of(event.attempts, is_match)) return true;
   for (const Server* node : cluster_.GetNodes()) {
     const SimulatedDisk& disk = node->process.GetDisk();
     for (const DurableParts& parts : {FindDurableParts(disk), FindQuarantinedParts(disk)}) {
@@ -277,19 +281,19 @@ bool ManifestChecker::HasAttempt(const ModelEvent& event, uint64_t order_version
       }
     }
   }
-  const auto add_row = [this](const StampedRow& row) {
-    ModelEvent* const attempted = model_.FindEvent(row);
-    if (attempted != nullptr) attempted->attempted_order_versions.insert(row.stamp.order_version);
-    return true;
-  };
   for (const std::string& bytes : std::exchange(attempted_parts_, {})) {
     const auto part = Part::OpenFromMemory(bytes);
     if (!part.ok()) continue;
+    const auto add_row = [this, id = (*part)->GetInfo().id](const StampedRow& row) {
+      ModelEvent* const attempted = model_.FindEvent(row);
+      if (attempted != nullptr) attempted->attempts.emplace(row.stamp.order_version, id);
+      return true;
+    };
     const VisiblePart visible_part{*part, HashRange{}};
     PartId failed_part;
     ScanParts({&visible_part, 1}, {}, std::nullopt, add_row, failed_part).IgnoreError();
   }
-  return event.attempted_order_versions.contains(order_version);
+  return std::ranges::any_of(event.attempts, is_match);
 }
 
 void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, ModelEvent& event) {
@@ -301,9 +305,13 @@ void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, Mod
     // A stray part of format 1 has no order.
     const bool is_in_order =
         stamp.order_version == 0 || int64_t(stamp.order_version) >= event.min_order_version;
-    is_valid = is_in_order && !IsClockOrder(stamp.commit_version) &&
-               (stamp.order_version <= stamp.commit_version ||
-                (has_order_stamps_ && IsClockOrder(stamp.order_version))) &&
+    // A reinserted row keeps the log index of its attempt, which may be ahead of the log. After the
+    // finalize, later rows exceed it without a higher commit version.
+    const bool is_below_later_rows =
+        stamp.order_version <= stamp.commit_version ||
+        (has_order_stamps_ && (IsClockOrder(stamp.order_version) ||
+                               HasAttempt(event, stamp.order_version, entry.part.id)));
+    is_valid = is_in_order && !IsClockOrder(stamp.commit_version) && is_below_later_rows &&
                std::ranges::all_of(
                    model_.ListLaterCommits(event.GetRow().GetShipmentId(), stamp.commit_version),
                    is_in_part);

@@ -132,7 +132,7 @@ class ManifestChecker {
   // An insert must stamp its rows above all earlier ones, and a merge must keep each stamp.
   // Whether a part that was replicated, or that a node has or has quarantined, gives event
   // order_version.
-  bool HasAttempt(const ModelEvent& event, uint64_t order_version);
+  bool HasAttempt(const ModelEvent& event, uint64_t order_version, PartId excluded_id = {});
   void CheckStamp(const ManifestEntry& entry, RowStamp stamp, ModelEvent& event);
   void ApplyReorder(const Erasure& reorder);
   void ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit);
