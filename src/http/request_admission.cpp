@@ -68,13 +68,12 @@ void ConnectionAdmission::RecordResponse(const ServerResponse& response) {
   idle_start_time_ = response.status_code == 429 ? std::nullopt : std::optional(now);
 }
 
-// Each refused client gets its own time to return, so that refusals cost a tenth of the useful
-// work. The response waits only for what the advice cannot cover, as when clients ignore it.
+// Each refused client gets its own time to return, so that refusals cost about a tenth of the
+// useful work. The response waits only for what the advice cannot cover, as when clients ignore it.
 Task<Duration> ConnectionAdmission::DelayRefusal() {
   const TimePoint now = clock_.GetTime();
   TimePoint& retry_time = shared_.retry_times[cost_ > 0];
-  const WriteLimit& limit = shared_.write_limit;
-  retry_time += 10 * kRequestCost * limit.GetTargetLatency() / limit.GetByteCount();
+  retry_time += shared_.write_limit.EstimateServiceTime(10 * kRequestCost);
   retry_time = std::clamp(retry_time, now, now + kMaxRetryDelay + kMaxDelay);
   const Duration retry_delay = std::min(retry_time - now, kMaxRetryDelay);
   co_await SleepUntil(clock_, std::min(retry_time - retry_delay, start_time_ + kMaxDelay));

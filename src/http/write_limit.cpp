@@ -13,9 +13,8 @@ constexpr size_t kMinBytes = 128 * kKiB;
 
 }  // namespace
 
-// A lower limit has a higher target. That equalizes the gateways, and keeps commits large.
 Duration WriteLimit::ComputeTarget(Duration base_latency) const {
-  const Duration scaled_target = kMinTargetLatency * (kInitialBytes * 3 / 8) / byte_count_;
+  const Duration scaled_target = kMinTargetLatency * kScaledBytes / byte_count_;
   return std::clamp(std::max(2 * base_latency, scaled_target), kMinTargetLatency,
                     kMaxTargetLatency);
 }

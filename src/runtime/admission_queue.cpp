@@ -22,10 +22,10 @@ Status AdmissionQueue::CheckCapacity(const AdmissionRequest& request) {
   if (flow == flows_.end()) return OkStatus();
   const uint64_t flow_cost = flow->second.last_tag - std::min(flow->second.last_tag, admitted_tag_);
   const size_t cost = std::min(flow_cost * flows_.size(), waiting_cost_) + request.cost;
-  if (double(cost) > max_waiting_ratio_ * double(capacity_)) return Refuse();
+  const auto busy_cost = double(std::max(capacity_, used_capacity_));
+  if (double(flow_cost + request.cost) > max_waiting_ratio_ * busy_cost) return Refuse();
   // Little's law. The margin of two makes a refusal after the wait rare.
-  const auto wait = mean_hold_time_ * double(cost) / double(std::max(capacity_, used_capacity_));
-  return 2 * wait <= GetMaxWait() ? OkStatus() : Refuse();
+  return 2 * mean_hold_time_ * double(cost) / busy_cost <= GetMaxWait() ? OkStatus() : Refuse();
 }
 
 Task<StatusOr<AdmissionQueue::Ticket>> AdmissionQueue::Acquire(AdmissionRequest request) {

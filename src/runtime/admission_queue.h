@@ -36,7 +36,7 @@ class AdmissionQueue {
 
   // resource is a literal that completes "too many requests wait for ...". A request is admitted
   // while less than capacity is in use, whatever its cost. max_delay bounds its wait plus the time
-  // for which tickets are held. max_waiting_cost changes in proportion to the capacity.
+  // for which tickets are held. max_waiting_cost bounds a flow, and scales with the capacity.
   AdmissionQueue(Clock& clock, std::string_view resource, size_t capacity, Duration max_delay,
                  size_t max_waiting_cost = SIZE_MAX)
       : clock_(clock),
