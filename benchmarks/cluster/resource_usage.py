@@ -32,9 +32,9 @@ def read_written_bytes(pid: int) -> int:
 
 def evict_file_pages(data_directory: Path) -> None:
     """Drop the clean pages of a node's files from the page cache."""
-    for path in data_directory.glob("*/*"):
+    for path in data_directory.rglob("*"):
         # A running node may have removed the file.
-        with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError), path.open("rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
