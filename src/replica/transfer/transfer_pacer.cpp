@@ -29,6 +29,11 @@ constexpr Seconds kBurstDuration = 2ms;
 constexpr double kInitialRate = 16 * kMiB;
 constexpr double kMaxRateIncrement = 25 * kMiB;
 constexpr double kMinIncrementsToCeiling = 16;
+// A constant increment would return to a low limit of the disk in every other interval. With these
+// factors, about one interval in five is slow, and exceeds the limit by little.
+constexpr double kIncrementDecreaseFactor = 0.5;
+constexpr double kIncrementIncreaseFactor = 1.2;
+constexpr double kMinIncrementShare = 1.0 / 8;
 // While the node has no request that a transfer could delay.
 constexpr double kIdleRateIncreaseFactor = 5;
 constexpr double kRateDecreaseFactor = 0.7;
@@ -148,10 +153,12 @@ void TransferPacer::AdjustRate(TimePoint now) {
   const bool is_loop_slow = loop_delays_.FinishInterval();
   if (IsIdle(now)) {
     adaptive_rate_ = kInitialRate;
+    increment_share_ = 1;
     probe_end_time_ = now;
   } else if (adjustment_time_ >= probe_end_time_) {
     if (are_lookups_slow || are_syncs_slow || is_loop_slow) {
       adaptive_rate_ *= kRateDecreaseFactor;
+      increment_share_ = std::max(kMinIncrementShare, increment_share_ * kIncrementDecreaseFactor);
       // The cause may be the node's own load, which the steady latencies do not reflect yet.
       if (now - probe_end_time_ >= kMinProbeInterval) {
         probe_end_time_ = now + kProbeSettlingDuration + kProbeSamplingDuration;
@@ -161,7 +168,8 @@ void TransferPacer::AdjustRate(TimePoint now) {
     } else if (has_delayed_chunk_ && !has_requests) {
       adaptive_rate_ *= kIdleRateIncreaseFactor;
     } else if (has_delayed_chunk_) {
-      adaptive_rate_ += std::min(kMaxRateIncrement, max_rate / kMinIncrementsToCeiling);
+      increment_share_ = std::min(1.0, increment_share_ * kIncrementIncreaseFactor);
+      adaptive_rate_ += increment_share_ * std::min(kMaxRateIncrement, max_rate / kMinIncrementsToCeiling);
     }
   }
   adaptive_rate_ = std::clamp(adaptive_rate_, min_rate, max_rate);

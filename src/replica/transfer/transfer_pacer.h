@@ -76,6 +76,7 @@ class TransferPacer {
   // In bytes per second.
   double rate_ = 0;
   double adaptive_rate_ = 0;  // Equals rate_ except during a probe.
+  double increment_share_ = 1;  // Of the highest increment.
   // In bytes. A chunk is sent when it is not negative, so a chunk may exceed the burst size.
   double balance_ = 0;
   bool has_delayed_chunk_ = false;  // Since adjustment_time_.

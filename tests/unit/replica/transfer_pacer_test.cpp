@@ -34,6 +34,7 @@ class TransferPacerTest : public testing::Test {
       const uint64_t previous_byte_count = sent_byte_count_;
       co_await SleepFor(clock_, 20ms);
       const bool is_overloaded = (sent_byte_count_ - previous_byte_count) * 50 > disk_rate_;
+      overloaded_duration_ += is_overloaded ? 20ms : 0ms;
       for (int index = 0; index < 3; ++index) {
         pacer_.RecordLookup(is_overloaded ? 10 * lookup_latency_ : lookup_latency_);
         pacer_.RecordSync(sync_latency_);
@@ -68,6 +69,7 @@ class TransferPacerTest : public testing::Test {
   TransferPacer pacer_{clock_, topology_};
   Duration lookup_latency_ = 2ms;
   Duration sync_latency_ = 3ms;
+  Duration overloaded_duration_{};
   uint64_t disk_rate_ = UINT64_MAX;  // Lookups are slow while more is sent each second.
   uint64_t sent_byte_count_ = 0;
   TaskScope tasks_;
@@ -93,6 +95,14 @@ TEST_F(TransferPacerTest, SettlesBelowTheRateThatDelaysLookups) {
   const double rate = MeasureRate();
   EXPECT_LT(rate, 150);
   EXPECT_GT(rate, 100);
+}
+
+TEST_F(TransferPacerTest, RarelyExceedsALowLimitOfTheDisk) {
+  StartSenders(2);
+  disk_rate_ = 50 * kMiB;
+  world_.RunFor(100s);
+  EXPECT_LT(overloaded_duration_, 20s);
+  EXPECT_GT(sent_byte_count_, 100 * disk_rate_ * 2 / 3);
 }
 
 TEST_F(TransferPacerTest, BacksOffForSlowSyncsUntilAProbeShowsThatItIsNotTheCause) {
