@@ -37,7 +37,9 @@ from scenario import (
 
 MEGABYTE = 10**6
 NEWEST_GENERATED_DAY_AGE = 5
-CLOSED_DAY_ROW_COUNT = 1_200_000
+CLOSED_DAY_ROW_COUNT = 2_400_000
+# Only a tier merge gives late events a part of their day. These settings make one every 4 s.
+NODE_SETTINGS = "merge_fan_in = 4\ninsert_merge_delay_ms = 500"
 # Eight parts of 4,096 to 32,767 rows are merged, and a day needs 4,096 to get a part of its own.
 OPEN_DAY_PART_COUNT = 7
 OPEN_PART_ROW_COUNT = 32_000
@@ -216,8 +218,8 @@ def parse_arguments() -> argparse.Namespace:
     parser = create_parser(__doc__, shard_count=1, duration_seconds=40, preload_seconds=0)
     add_flag = parser.add_argument
     add_flag("--steady-seconds", type=int, default=25, help="of load without seeding")
-    add_flag("--closed-days", type=int, default=18, help="of about 100 MB each")
-    add_flag("--merges-per-minute", type=float, default=65, help="of about 20 MB of old parts")
+    add_flag("--closed-days", type=int, default=24, help="of about 100 MB each")
+    add_flag("--merges-per-minute", type=float, default=65, help="of about 10 MB of old parts")
     add_flag("--max-transfer-rate", help="the setting, such as 20MB/s")
     add_flag("--min-transfer-rate", help="the setting; equal limits give a fixed rate")
     arguments = parser.parse_args()
@@ -229,7 +231,7 @@ def parse_arguments() -> argparse.Namespace:
 def run_scenario() -> None:
     arguments = parse_arguments()
     with open_scenario(arguments) as scenario:
-        scenario.start_cluster()
+        scenario.start_cluster(node_settings=NODE_SETTINGS)
         for name in ("max_transfer_rate", "min_transfer_rate"):
             if rate := getattr(arguments, name):
                 scenario.cluster.run_command("settings", "set", name, rate)
