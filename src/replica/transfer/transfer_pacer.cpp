@@ -29,9 +29,9 @@ constexpr Seconds kBurstDuration = 2ms;
 constexpr double kInitialRate = 16 * kMiB;
 constexpr double kMaxRateIncrement = 25 * kMiB;
 constexpr double kMinIncrementsToCeiling = 16;
-// A constant increment would return to a low limit of the disk in every other interval. With these
-// factors, about one interval in five is slow, and exceeds the limit by little.
-constexpr double kIncrementDecreaseFactor = 0.5;
+// A constant increment would exceed a low limit of the disk in every other interval. So an interval
+// in which this share of the requests is slow halves it, while a few slow ones change little.
+constexpr double kHalvingSlowShare = 0.1;
 constexpr double kIncrementIncreaseFactor = 1.2;
 constexpr double kMinIncrementShare = 1.0 / 8;
 // While the node has no request that a transfer could delay.
@@ -68,10 +68,10 @@ Duration LatencyMonitor::EstimateSteadyP99() const {
   return SelectGreatest({window_p99s_.begin(), window_p99s_.end()}, (window_p99s_.size() + 1) / 4);
 }
 
-bool LatencyMonitor::FinishInterval() {
+double LatencyMonitor::FinishInterval() {
   limit_ = std::chrono::duration_cast<Duration>(EstimateSteadyP99() * factor_) + margin_;
-  return std::exchange(slow_sample_count_, 0) * kSamplesPerSlowSample >
-         std::exchange(sample_count_, 0);
+  return double(std::exchange(slow_sample_count_, 0)) /
+         double(std::max<size_t>(1, std::exchange(sample_count_, 0)));
 }
 
 TransferPacer::TransferPacer(Clock& clock, const SharedTopology& topology)
@@ -148,17 +148,20 @@ void TransferPacer::AdjustRate(TimePoint now) {
   const auto max_rate = double(settings.max_transfer_bytes_per_second);
   const double min_rate = std::min(double(settings.min_transfer_bytes_per_second), max_rate);
   const bool has_requests = lookups_.HasSamples() || syncs_.HasSamples();
-  const bool are_lookups_slow = lookups_.FinishInterval();
-  const bool are_syncs_slow = syncs_.FinishInterval() && !should_ignore_syncs_;
-  const bool is_loop_slow = loop_delays_.FinishInterval();
+  const double slow_lookup_share = lookups_.FinishInterval();
+  const double slow_sync_share = syncs_.FinishInterval();
+  const double slow_timer_share = loop_delays_.FinishInterval();
+  const double slow_share =
+      std::max({slow_lookup_share, should_ignore_syncs_ ? 0 : slow_sync_share, slow_timer_share});
   if (IsIdle(now)) {
     adaptive_rate_ = kInitialRate;
     increment_share_ = 1;
     probe_end_time_ = now;
   } else if (adjustment_time_ >= probe_end_time_) {
-    if (are_lookups_slow || are_syncs_slow || is_loop_slow) {
+    if (slow_share > 1.0 / kSamplesPerSlowSample) {
       adaptive_rate_ *= kRateDecreaseFactor;
-      increment_share_ = std::max(kMinIncrementShare, increment_share_ * kIncrementDecreaseFactor);
+      increment_share_ =
+          std::max(kMinIncrementShare, increment_share_ / (1 + slow_share / kHalvingSlowShare));
       // The cause may be the node's own load, which the steady latencies do not reflect yet.
       if (now - probe_end_time_ >= kMinProbeInterval) {
         probe_end_time_ = now + kProbeSettlingDuration + kProbeSamplingDuration;
@@ -169,7 +172,8 @@ void TransferPacer::AdjustRate(TimePoint now) {
       adaptive_rate_ *= kIdleRateIncreaseFactor;
     } else if (has_delayed_chunk_) {
       increment_share_ = std::min(1.0, increment_share_ * kIncrementIncreaseFactor);
-      adaptive_rate_ += increment_share_ * std::min(kMaxRateIncrement, max_rate / kMinIncrementsToCeiling);
+      adaptive_rate_ +=
+          increment_share_ * std::min(kMaxRateIncrement, max_rate / kMinIncrementsToCeiling);
     }
   }
   adaptive_rate_ = std::clamp(adaptive_rate_, min_rate, max_rate);
@@ -177,9 +181,9 @@ void TransferPacer::AdjustRate(TimePoint now) {
   has_delayed_chunk_ = should_ignore_syncs_ = false;
   adjustment_time_ = now;
   LogDebug("adjusted the bulk transfer rate", {{"bytes_per_second", uint64_t(rate_)},
-                                               {"slow_lookups", are_lookups_slow},
-                                               {"slow_syncs", are_syncs_slow},
-                                               {"slow_event_loop", is_loop_slow}});
+                                               {"slow_lookup_share", slow_lookup_share},
+                                               {"slow_sync_share", slow_sync_share},
+                                               {"slow_timer_share", slow_timer_share}});
 }
 
 }  // namespace waybill

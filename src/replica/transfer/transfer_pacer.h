@@ -18,8 +18,8 @@ class LatencyMonitor {
   // is_steady: no transfer, or only one at the lowest rate, can have delayed the request.
   void AddSample(Duration latency, bool is_steady);
   bool HasSamples() const { return sample_count_ > 0; }  // In the current interval.
-  // Returns whether more than 1% of the samples since the last call were slow.
-  bool FinishInterval();
+  // Returns the share of the samples since the last call that were slow.
+  double FinishInterval();
   // The next complete window of steady samples then replaces the earlier ones.
   void MarkSteadyValueOutdated() { is_outdated_ = true; }
 
@@ -75,7 +75,7 @@ class TransferPacer {
 
   // In bytes per second.
   double rate_ = 0;
-  double adaptive_rate_ = 0;  // Equals rate_ except during a probe.
+  double adaptive_rate_ = 0;    // Equals rate_ except during a probe.
   double increment_share_ = 1;  // Of the highest increment.
   // In bytes. A chunk is sent when it is not negative, so a chunk may exceed the burst size.
   double balance_ = 0;
