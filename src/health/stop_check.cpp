@@ -74,8 +74,6 @@ std::string DescribeState(HealthState state) {
 std::string FindReplicaDefect(const ReplicaHealth& replica) {
   if (replica.state != HealthState::kReady) return DescribeState(replica.state);
   if (replica.report->missing_part_count() > 0) return "lacks parts";
-  // Each merge needs both remaining replicas, and a full merge backlog stops the writes.
-  if (replica.report->has_stalled_merge()) return "has a stalled merge";
   const proto::HealthReport& health = replica.node->status->health();
   if (health.is_out_of_resources())
     return fmt::format("cannot create files ({})", health.disk_error());
@@ -83,6 +81,8 @@ std::string FindReplicaDefect(const ReplicaHealth& replica) {
     const std::string& cause = health.unreliable_disk_cause();
     return "has an unreliable disk" + (cause.empty() ? "" : fmt::format(" ({})", cause));
   }
+  // Each merge needs both remaining replicas, and a full merge backlog stops the writes.
+  if (replica.report->has_stalled_merge()) return "has a stalled merge";
   if (!replica.report->write_error().empty()) {
     return fmt::format("cannot commit ({})", replica.report->write_error());
   }
