@@ -57,16 +57,6 @@ class TcpListener final : public Listener, private EventSource {
       is_failing_ = false;
       (*on_accept)(descriptor);
       if (on_accept.use_count() == 1) return;  // The callback has destroyed the listener.
-      // Experiment: a starved process leaves new HTTP connections to the kernel.
-      static const char* const pause_ms = getenv("WAYBILL_ACCEPT_PAUSE_MS");
-      if (pause_ms == nullptr || port_ % 2 != 0) continue;
-      const bool is_starved = context_.clock.IsStarved();
-      listen(GetDescriptor(), is_starved ? 1 : SOMAXCONN);
-      if (!is_starved) continue;
-      SetInterest(0);
-      retry_timer_ = context_.clock.StartTimer(context_.clock.GetTime() + 1ms * atoi(pause_ms),
-                                               [this] { SetInterest(EPOLLIN); });
-      return;
     }
   }
 
