@@ -46,6 +46,7 @@ Task<> HttpServer::ServeConnection(std::unique_ptr<Connection> connection) {
         MakeErrorResponse(503, fmt::format("this node has reached its limit of {} connections",
                                            context_.options.max_connection_count)));
   }
+  if (!session.HasServedClient()) accept_pacer_.RecordWastedConnection();
 }
 
 }  // namespace waybill

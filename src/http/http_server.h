@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "http/accept_pacer.h"
 #include "http/http_message.h"
 #include "http/http_options.h"
 #include "http/request_admission.h"
@@ -70,6 +71,7 @@ class HttpServer {
   Budget served_connections_;
   Budget refused_connections_;
   std::unique_ptr<Listener> listener_;
+  AcceptPacer accept_pacer_{context_.clock, listener_};
   TaskGroup sessions_;
 };
 

@@ -394,6 +394,7 @@ Task<bool> HttpSession::WaitForSendQueue(size_t max_size) {
 void HttpSession::QueueResponse(const ServerResponse& response, bool should_keep_alive) {
   context_.metrics.RecordResponse(ClassifyTarget(request_.target), response.status_code,
                                   clock_.GetTime() - request_end_time_);
+  has_served_client_ |= !has_input_ended_;
   fmt::memory_buffer header;
   fmt::format_to(fmt::appender(header), FMT_COMPILE("{}{} {}\r\nContent-Type: {}\r\n{}{}"),
                  kStatusLinePrefix.substr(std::exchange(sent_prefix_size_, 0)),

@@ -18,6 +18,8 @@ class HttpSession final : private ConnectionHandler {
   // Each returns when the connection should be closed.
   Task<> ServeRequests();
   Task<> RefuseConnection(ServerResponse refusal);
+  // Whether it has sent a response before the client's input ended.
+  bool HasServedClient() const { return has_served_client_; }
 
  private:
   enum class State : uint8_t { kReading, kAdmitting, kResponding, kDiscarding, kClosed };
@@ -65,6 +67,7 @@ class HttpSession final : private ConnectionHandler {
   bool has_dropped_input_ = false;  // It exceeded the budget, so the next request is refused.
   bool is_reading_enabled_ = true;
   bool has_input_ended_ = false;
+  bool has_served_client_ = false;
   bool is_handler_running_ = false;
   size_t sent_prefix_size_ = 0;     // Of the next response.
   bool should_keep_alive_ = false;  // After the current response.

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "common/status.h"
+#include "runtime/clock.h"
 
 namespace waybill {
 
@@ -68,6 +69,10 @@ class Connection {
 class Listener {
  public:
   virtual ~Listener() = default;
+
+  // A hint to accept about two connections in each interval. Other clients get no answer, and their
+  // kernels retry. Zero accepts all.
+  virtual void SetAcceptInterval(Duration /*interval*/) {}
 };
 
 // An address is "HOST:PORT". An IPv6 host is written in brackets: "[::1]:7000".

@@ -45,13 +45,22 @@ class TcpListener final : public Listener, private EventSource {
     return SetInterest(EPOLLIN);
   }
 
+  // In a long backlog, every client would time out before its turn.
+  void SetAcceptInterval(Duration interval) override {
+    accept_interval_ = interval;
+    listen(GetDescriptor(), interval > Duration() ? 1 : SOMAXCONN);
+  }
+
  private:
   void HandleEvents(uint32_t /*events*/) override {
     const auto on_accept = on_accept_;
     for (int count = 0; count < kMaxAcceptsPerEvent; ++count) {
       const int descriptor =
           accept4(GetDescriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
-      if (descriptor < 0 && errno == EAGAIN) return;
+      if (descriptor < 0 && errno == EAGAIN) {
+        if (accept_interval_ > Duration()) PauseAccepts(accept_interval_);
+        return;
+      }
       if (descriptor < 0 && errno == ECONNABORTED) continue;
       if (descriptor < 0) return ScheduleRetry(errno);
       is_failing_ = false;
@@ -66,8 +75,12 @@ class TcpListener final : public Listener, private EventSource {
       LogWarning("cannot accept connections",
                  {{"port", port_}, {"error", std::generic_category().message(error)}});
     }
+    PauseAccepts(kAcceptRetryDelay);
+  }
+
+  void PauseAccepts(Duration duration) {
     SetInterest(0);
-    retry_timer_ = context_.clock.StartTimer(context_.clock.GetTime() + kAcceptRetryDelay, [this] {
+    retry_timer_ = context_.clock.StartTimer(context_.clock.GetTime() + duration, [this] {
       if (const int poll_error = SetInterest(EPOLLIN)) ScheduleRetry(poll_error);
     });
   }
@@ -76,6 +89,7 @@ class TcpListener final : public Listener, private EventSource {
   const uint16_t port_;
   const std::shared_ptr<TcpNetwork::SocketCallback> on_accept_;
   TimerId retry_timer_;
+  Duration accept_interval_{};
   bool is_failing_ = false;
 };
 

@@ -65,6 +65,17 @@ TEST_F(TcpNetworkTest, SendsBytesQueuedBeforeAHostNameIsResolved) {
   EXPECT_TRUE(RunUntil([&] { return client.received == "reply"; }));
 }
 
+TEST_F(TcpNetworkTest, PacedListenerPausesAndThenAcceptsAll) {
+  listener_->SetAcceptInterval(1s);
+  const TimePoint start_time = loop_.GetRuntime().clock.GetTime();
+  ConnectPair();
+  listener_->SetAcceptInterval({});
+  for (int count = 0; count < 20; ++count) Connect(port_.GetAddress());
+  ASSERT_TRUE(RunUntil([&] { return servers_.size() > 1; }));
+  EXPECT_GE(loop_.GetRuntime().clock.GetTime() - start_time, 1s);
+  EXPECT_TRUE(RunUntil([&] { return servers_.size() == 21; }));
+}
+
 TEST_F(TcpNetworkTest, AppliesBackpressureAndReportsTheDrain) {
   auto [client, server] = ConnectPair();
   server.connection->SetReadingEnabled(false);
