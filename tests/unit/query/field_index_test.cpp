@@ -184,6 +184,25 @@ TEST(FieldIndexTest, PartWithMillionsOfValuesTakesSeveralPasses) {
   }
 }
 
+TEST(FieldIndexTest, FrequentValuesThatFillTheBufferDisplaceNoOther) {
+  std::vector<size_t> frequent_values(100);
+  std::iota(frequent_values.begin(), frequent_values.end(), 0);
+  constexpr size_t kRowCount = 60'000;
+  std::string bytes;
+  for (size_t index = 0; index < kRowCount; ++index) {
+    AppendEvent(index, fmt::format(R"("a":["v{}",{}])", index, fmt::join(frequent_values, ",")),
+                bytes);
+  }
+  IndexModel index("a", ParseRows(bytes).value());
+  for (const size_t value : frequent_values) {
+    ASSERT_EQ(index.FindShipments(std::to_string(value)), std::nullopt);
+  }
+  for (size_t row_index = 0; row_index < kRowCount; ++row_index) {
+    ASSERT_EQ(index.FindShipments(fmt::format(R"("v{}")", row_index)),
+              std::vector{HashShipmentId(std::to_string(row_index))});
+  }
+}
+
 TEST(FieldIndexTest, RefusalNamesItsCause) {
   EXPECT_EQ(CheckIndexedField("references[].value"), OkStatus());
   EXPECT_EQ(CheckIndexedField("event_id"), OkStatus());
