@@ -28,8 +28,7 @@ from typing import Any
 from harness.api import Response
 from harness.cluster import Cluster
 from harness.operations import add_node, cancel_operation, submit_operation
-from harness.rack_restart import run_generator
-from harness.waiting import wait_until
+from harness.rack_restart import run_generator, wait_for_index
 from node_limits import UNLIMITED_IOPS, NodeLimits, limit_node
 from resource_usage import read_cpu_seconds
 from scenario import (
@@ -46,7 +45,6 @@ MEGABYTE = 10**6
 CASE_REQUEST_COUNT = 200
 LOOKUP_TIMEOUT_SECONDS = 3
 QUERY_TIMEOUT_MS = 15_000
-INDEX_TIMEOUT_SECONDS = 1800
 FULL_DAY_EVENT_COUNT = 900_000_000
 NODE_SETTINGS = "cache_mib = 16\nscrub_mib_per_second = 0\nslow_commit_ms = 20"
 COMMIT_STAGES = ("check", "queue", "encode", "sync", "coordinator")
@@ -168,18 +166,8 @@ class LargeReplica:
     def build_indexes(self) -> None:
         start_time = time.monotonic()
         self.cluster.run_command("index", "add", "order_number")
-
-        def find_built_index(position: int) -> Result:
-            index: Result = self.cluster.run_json_command("index", "list")["indexes"][position]
-            return index if index["state"] == "ready" and index["indexed_percent"] == 100 else {}
-
         for position in (0, 1):
-            index = wait_until(
-                lambda position=position: find_built_index(position),  # type: ignore[misc]
-                "the build of an index",
-                INDEX_TIMEOUT_SECONDS,
-                poll_interval_seconds=1,
-            )
+            index = wait_for_index(self.cluster, position)
             print_figures(
                 f"index {index['field']}",
                 seconds=round(time.monotonic() - start_time),

@@ -20,6 +20,7 @@ from scenario import Result, Scenario, Step, create_parser, open_scenario, print
 CASES = ("steady", "rack", "coordinators", "two-replicas")
 WARM_UP_SECONDS = 10
 KILL_SECONDS = 4
+INDEX_CLUSTER_VERSION = 4
 EVICTION_PROCESS_COUNT = 4
 
 
@@ -30,6 +31,8 @@ class RackRestart:
         self.cluster = scenario.cluster
         print_progress(f"generating {self.arguments.parts} parts for each replica")
         self.data = rack_restart.generate_parts(self.cluster, self.arguments.parts)
+        if self.cluster.get_status()["cluster_version"] >= INDEX_CLUSTER_VERSION:
+            rack_restart.wait_for_index(self.cluster)
         os.sync()  # Dirty pages cannot be evicted.
         self.acknowledged_event_count = 0
         self.measurements: dict[str, object] = {}

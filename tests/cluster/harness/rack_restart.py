@@ -18,6 +18,7 @@ from harness.waiting import wait_until
 
 GENERATOR_PATH = BINARY_PATH.with_name("waybill_part_generator")
 GENERATOR_TIMEOUT_SECONDS = 1800
+INDEX_TIMEOUT_SECONDS = 1800
 HEARTBEATS_PER_SECOND = 5
 # Longer than a reconciliation, and than the delay after which a missing part is reported.
 REQUEST_COUNT_WINDOW_SECONDS = 3
@@ -52,6 +53,18 @@ def run_generator(cluster: Cluster, *flags: object) -> GeneratedData:
     shards = json.loads(output)["shards"]
     return GeneratedData(
         sum(shard["row_count"] for shard in shards), [shard["timelines"] for shard in shards]
+    )
+
+
+def wait_for_index(cluster: Cluster, position: int = 0) -> Any:
+    """Return that entry of `index list` once it covers all rows. The first is the directory."""
+
+    def find_built_index() -> Any:
+        index = cluster.run_json_command("index", "list")["indexes"][position]
+        return index if index["state"] == "ready" and index["indexed_percent"] == 100 else None
+
+    return wait_until(
+        find_built_index, "the build of an index", INDEX_TIMEOUT_SECONDS, poll_interval_seconds=1
     )
 
 
