@@ -121,3 +121,38 @@ Under the standard load of two shards, with its lookups and their handshakes, a 
 Handshakes have no admission control, which is the next thing to try.
 
 The cost: a starved launcher notices failed elections or a forked member, and a starved node a broken link, some seconds later.
+
+## Connections that nobody waits for
+
+Under the standard load, a secured 2 x 3 acknowledged almost nothing even with a third of a CPU. Handshakes were my first guess, but a cluster without TLS did the same
+at a sixth. Each lookup timed out after 2 s and reconnected: about 180 connections a second for each node, which had 13 ms of CPU time a second at a
+sixth. Accepting, reading and closing them took that, so every later request timed out too.
+
+Batches acknowledged in one run of 20 to 25 s, on a busy machine:
+
+| | a third of a CPU | a sixth | a thirteenth |
+|---|---|---|---|
+| unchanged | 9; 6 | 0; 0 | 0 |
+| etcd and the coordinators on other CPUs | | | 0 |
+| a starved node has a listen backlog of 1, and pauses for 50 ms after each accept | 216 | 42 | 0 |
+| for 300 ms | 146 | 63 | 0 |
+
+Those two are the commit "Try a fixed pause between the accepts of a starved process". They would also throttle a busy node's clients that use a connection for each request. So
+`AcceptPacer` starts only after a starved node has wasted about 60 to 250 connections in a short time, and stops with the starvation or 10 s after the waste.
+Meanwhile a health check may get no connection either. Three runs of 25 s, on a machine of their own:
+
+| batches; lookups | a third of a CPU | a sixth |
+|---|---|---|
+| 795adac3 | 3, 1, 0; 1,621 to 2,579 | 3, 0, 0; 96 to 667 |
+| now | 97, 136, 95; 5,898 to 9,538 | 14, 25, 16; 1,590 to 4,703 |
+
+That is about half of the fixed pause's result, presumably because the pacing starts late and ends after each success.
+
+**A thirteenth still acknowledges nothing.** The idle secured cluster uses 330 to 420 ms of CPU time a second, two thirds of it in etcd with its 10 ms
+heartbeats, and here it has 77. Starved and idle, it uses all 77: etcd 40, the coordinators 16, the launchers 8 and the three nodes 12. A node's share under load is 5 ms a second, and a
+batch needs several on each replica, within the client's timeout of 2 s. A longer heartbeat needs a restart of etcd, and alone it did not help (above).
+
+## A sync before each commit
+
+With a log that answers in about a second, a writer's manifest always looked older than 500 ms. So each commit first waited for a sync, which doubled its latency, and
+one seed of `StarvationTest` failed 4 writes where 2 are allowed. A commit now counts as contact for twice its coordinator call's duration, and the seed passes.
