@@ -1,23 +1,29 @@
 """Open bugs under overload and CPU starvation. See docs/known-issues.md."""
 
 import concurrent.futures
+import contextlib
 import os
+import threading
 
 import pytest
 
 from harness.known_issues import expect_known_issue, mark_known_issue
 
 
-@pytest.fixture
-def small_cluster(new_cluster):
+def start_small_cluster(new_cluster, *flags):
     """Two shards on two CPUs."""
     cpus = os.sched_getaffinity(0)
     os.sched_setaffinity(0, sorted(cpus)[-2:])  # The servers inherit it.
     try:
-        new_cluster.bring_up("--shards=2")
+        new_cluster.bring_up("--shards=2", *flags)
     finally:
         os.sched_setaffinity(0, cpus)
     return new_cluster
+
+
+@pytest.fixture
+def small_cluster(new_cluster):
+    return start_small_cluster(new_cluster)
 
 
 def run_bench(cluster, *flags):
@@ -34,7 +40,7 @@ def flood_with_writes(cluster):
     return run_bench(cluster, "--duration=8", "--clients=1000", "--events-per-second=4000000")
 
 
-@mark_known_issue("a waiting or delayed refusal takes up to 1 s")
+@mark_known_issue("when the rate falls suddenly, the queued batches are refused after 1 s")
 def test_refusals_are_quick_under_a_flood_of_writes(small_cluster):
     writes = flood_with_writes(small_cluster)["writes"]
     assert writes["refusals"] > 0
@@ -60,3 +66,29 @@ def test_busy_writer_does_not_call_itself_slow(small_cluster):
     logs = {name: small_cluster.read_log(name) for name in small_cluster.list_processes("node")}
     with expect_known_issue():
         assert [name for name, log in logs.items() if "this machine is slow" in log] == []
+
+
+@mark_known_issue("TLS handshakes have no admission, and take the CPU time of the commits")
+def test_flood_of_handshakes_does_not_delay_writes(new_cluster):
+    cluster = start_small_cluster(new_cluster, "--secure")
+    idle_latency_ms = measure_write_latency_ms(cluster)
+    apis = [cluster.get_api(name) for name in cluster.list_processes("node")]
+    has_ended = threading.Event()
+
+    def repeat_handshakes(api):
+        connection, handshake_count = api.open_connection(), 0
+        while not has_ended.is_set():
+            with contextlib.closing(connection):
+                connection.connect()
+            handshake_count += 1
+        return handshake_count
+
+    with concurrent.futures.ThreadPoolExecutor(16 * len(apis)) as executor:
+        handshake_counts = executor.map(repeat_handshakes, 16 * apis)
+        try:
+            latency_ms = measure_write_latency_ms(cluster)
+        finally:
+            has_ended.set()
+    assert min(handshake_counts) > 0
+    with expect_known_issue():
+        assert latency_ms <= 2 * idle_latency_ms
