@@ -7,7 +7,6 @@
 #include "manifest/proto_conversion.h"
 #include "manifest/topology_delta.h"
 #include "manifest/upgrade_rules.h"
-#include "common/trace_tmp.h"
 
 namespace waybill {
 namespace {
@@ -137,7 +136,7 @@ Task<StatusOr<proto::CommitResponse>> RequestHandler::HandleCommit(proto::Commit
   };
   CO_ASSIGN_OR_RETURN(auto forwarded,
                       co_await dispatcher_.DispatchRequest(
-                          kCommitMethod, request, Ctl(5) && !request.inputs().empty() ? Urgency::kDelayable : cohorts_.AddCall(request.cohort()), command));
+                          kCommitMethod, request, cohorts_.AddCall(request.cohort()), command));
   if (forwarded) co_return *std::move(forwarded);
 
   CO_ASSIGN_OR_RETURN(const proto::CommitOutcome outcome, *decision);
@@ -154,12 +153,10 @@ Task<StatusOr<proto::CommitResponse>> RequestHandler::HandleCommit(proto::Commit
 Task<StatusOr<proto::CommitGroupResponse>> RequestHandler::HandleCommitGroup(
     proto::CommitGroupRequest request) {
   CO_RETURN_IF_ERROR(CheckInitialized());
-  Urgency urgency = request.commits().empty() ? Urgency::kImmediate
+  const Urgency urgency = request.commits().empty() ? Urgency::kImmediate
                                                     : cohorts_.AddCall(request.commits(0).cohort());
   std::vector<proto::CommitOutcome> outcomes;
-  if (++g_waiting_calls >= int(request.commits(0).cohort().call_count()) && Ctl(10)) urgency = Urgency::kImmediate;
   const auto command = [&](RecordBuilder& builder) {
-    g_waiting_calls = 0;
     outcomes.clear();
     for (const proto::CommitRequest& commit : request.commits()) {
       const Decision<proto::CommitOutcome> decision = builder.AddCommit(commit);

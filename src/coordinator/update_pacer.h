@@ -12,7 +12,7 @@ class UpdatePacer {
   explicit UpdatePacer(Clock& clock) : clock_(clock) {}
 
   // update_size counts edits and snapshot entries.
-  static bool IsLarge(size_t update_size) { return update_size > 4 * kMaxSmallUpdateSize; }
+  static bool IsLarge(size_t update_size) { return update_size > kMaxSmallUpdateSize; }
 
   // Returns when the update may be built. Fails with kResourceExhausted if too many are waiting.
   Task<Status> AdmitUpdate(size_t update_size) {

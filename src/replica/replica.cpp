@@ -1,5 +1,4 @@
 #include "replica/replica.h"
-#include "common/trace_tmp.h"
 
 #include <algorithm>
 
@@ -295,7 +294,6 @@ Task<Status> Replica::StoreInsertPart(proto::ReplicateRequest request) {
                         info.id, state_.GetShardId());
   }
   std::vector<WriteReceipts::Receipt> receipts;
-  g_is_lazy = request.receipts_size() > 0 && request.receipts().rbegin()->write_id() == 1;
   for (const proto::WriteReceipt& receipt : request.receipts()) {
     receipts.push_back({receipt.write_id(), receipt.inserted_count()});
   }

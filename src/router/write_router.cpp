@@ -8,7 +8,6 @@
 #include "common/late_events.h"
 #include "rpc/error_codec.h"
 #include "runtime/task_group.h"
-#include "common/trace_tmp.h"
 
 namespace waybill {
 namespace {
@@ -129,7 +128,6 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t>
     if (!status.ok()) co_return MakeUnsavedResult(SplitRows(rows).size(), status);
   }
 
-  Trace(1, batch.id);
   last_write_time_ = clock.GetTime();
   const bool can_relay = order_versions.empty() && !request_.is_restore() &&
                          !request_.is_background() && last_write_time_ >= idle_end_time_;
@@ -165,9 +163,7 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t>
       co_await SleepFor(clock, 1us);
     }
   }
-  Trace(2, batch.id, batch.is_relayed);
   co_await batch.senders.WaitForAll();
-  Trace(3, batch.id);
   // The majority decides, because a writer that has stalled counts its backlog as a high rate.
   idle_end_time_ = batch.idle_response_count > batch.busy_response_count
                        ? clock.GetTime() + kRecentWriteAge

@@ -24,7 +24,6 @@
 #include "runtime/pending_disk_calls.h"
 #include "runtime/read_priority.h"
 #include "runtime/slow_reads.h"
-#include "common/trace_tmp.h"
 
 namespace waybill {
 namespace {
@@ -143,7 +142,6 @@ class BufferedFile : public File {
   }
 
   Status SyncData() override {
-    WaitForWindow();
     const PendingDiskCall call("sync", path_);
     if (fdatasync(descriptor_.Get()) != 0) return MakeSystemError("sync", path_);
     return OkStatus();
@@ -214,7 +212,6 @@ class SequentialFile final : public BufferedFile {
  private:
   // First waits for the previous request. A later sync would not repeat an error from that.
   Status StartWriteback(uint64_t end_offset) {
-    WaitForWindow();
     const PendingDiskCall call("write", GetPath());
     if (sync_file_range(GetDescriptorNumber(), 0, off_t(end_offset),
                         SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) == 0) {
@@ -285,7 +282,6 @@ class PosixUnlinkedFile final : public UnlinkedFile {
       : descriptor_(std::move(descriptor)), size_(size) {}
 
   bool FreeBytes(uint64_t byte_count) override {
-    WaitForWindow();
     size_ -= std::min(size_, byte_count);
     return ftruncate(descriptor_.Get(), off_t(size_)) == 0 && size_ > 0;
   }
@@ -350,7 +346,6 @@ Status PosixFileSystem::RenameFile(const std::string& source_path, const std::st
 }
 
 Status PosixFileSystem::RemoveFile(const std::string& path) {
-  WaitForWindow();
   const PendingDiskCall call("removal", path);
   return unlink(path.c_str()) == 0 ? OkStatus() : MakeSystemError("remove", path);
 }
@@ -431,7 +426,6 @@ StatusOr<std::vector<DirectoryEntry>> PosixFileSystem::ListDirectoryWithErrors(
 }
 
 Status PosixFileSystem::SyncDirectory(const std::string& path) {
-  WaitForWindow();
   ASSIGN_OR_RETURN(const FileDescriptor directory, OpenDescriptor(path, O_DIRECTORY));
   const PendingDiskCall call("sync", path);
   return fsync(directory.Get()) == 0 ? OkStatus() : MakeSystemError("sync", path);

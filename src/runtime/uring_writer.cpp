@@ -8,7 +8,6 @@
 #include <system_error>
 
 #include "common/log.h"
-#include "common/trace_tmp.h"
 #include "runtime/pending_disk_calls.h"
 #include "runtime/signal.h"
 
@@ -79,18 +78,7 @@ Task<DurableWriteResult> UringWriter::TryWriteDurably(const std::shared_ptr<File
   entry->rw_flags = RWF_DSYNC;
   entry->flags = IOSQE_ASYNC;  // Otherwise a frozen file system would block the event loop.
   io_uring_sqe_set_data(entry, write.get());
-  int count = 1;
-  if (Ctl(11)) {
-    static const int clean = open("/proc/self/exe", O_RDONLY);
-    entry->rw_flags = 0;
-    entry->flags |= IOSQE_IO_LINK | IOSQE_CQE_SKIP_SUCCESS;
-    io_uring_sqe* const sync = io_uring_get_sqe(&*ring_);
-    io_uring_prep_fsync(sync, clean, IORING_FSYNC_DATASYNC);
-    io_uring_sqe_set_data(sync, write.get());
-    write->size = 0;
-    count = 2;
-  }
-  if (const int result = io_uring_submit(&*ring_); result != count) {
+  if (const int result = io_uring_submit(&*ring_); result != 1) {
     is_enabled_ = false;  // The entry stays queued, and must never be submitted.
     LogRefusal(-result);
     return DeclineWrite();

@@ -5,7 +5,6 @@
 
 #include "common/log.h"
 #include "storage/layout.h"
-#include "common/trace_tmp.h"
 
 namespace waybill {
 namespace {
@@ -246,15 +245,8 @@ Task<> SegmentLog::RunAppendLoop() {
     while (queue_.empty() && !is_seal_requested_) co_await queue_changed_.Wait();
     if (std::exchange(is_seal_requested_, false) && active_) SealActiveSegment();
     if (queue_.empty()) continue;
-    if (Ctl(7) && g_is_writer) {
-      const Duration tick = Ctl(0, 20) * 1ms;
-      co_await SleepFor(runtime_.clock, 4 * tick + Ctl(7) * 1ms - runtime_.clock.GetWallTimeUs() * 1us % tick);
-    }
-    if (Ctl(9) && g_is_lazy) co_await SleepFor(runtime_.clock, Ctl(9) * 1ms);
     SelectActiveSegment();
-    Trace(26, active_->is_preallocated);
     co_await WriteBatch();
-    Trace(27);
   }
 }
 

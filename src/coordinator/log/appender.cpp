@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/log.h"
-#include "common/trace_tmp.h"
 
 namespace waybill {
 namespace {
@@ -46,13 +45,12 @@ Task<Status> Appender::SubmitCommand(Urgency urgency, Command command) {
   }
   Waiter waiter(urgency, command, waiter_count_);
   queue_.push_back(waiter);
-  Trace(30, uint64_t(urgency));
   should_end_chain_ |= urgency == Urgency::kPriority;
 
   const TimePoint now = runtime_.clock.GetTime();
   TimePoint append_time = now;
   if (urgency == Urgency::kDelayable && IsActive()) append_time += kMaxSharingDelay;
-  if (urgency == Urgency::kIncomplete && IsActive()) append_time += Ctl(4, min_append_interval_ / 1ms) * 1ms;
+  if (urgency == Urgency::kIncomplete && IsActive()) append_time += min_append_interval_;
   if (append_time < append_time_) {
     append_time_ = append_time;
     wake_up_.NotifyAll();
@@ -171,7 +169,7 @@ Task<Status> Appender::RunAppendChain() {
 
 TimePoint Appender::GetChainTime() const {
   const bool can_chain = !queue_.empty() && !should_end_chain_ && suspension_count_ == 0 &&
-                         CanChangeCluster() && pending_appends_.size() < size_t(Ctl(2, max_appends_in_flight_)) &&
+                         CanChangeCluster() && pending_appends_.size() < max_appends_in_flight_ &&
                          pending_appends_.back().builder->CanPrecedeChainedRecord();
   return can_chain ? std::max(append_time_, earliest_append_time_) : TimePoint::max();
 }
@@ -188,7 +186,7 @@ void Appender::StartAppend() {
   pending.start_time = runtime_.clock.GetTime();
   pending.is_chained = !predecessors.empty();
   earliest_append_time_ =
-      std::max(earliest_append_time_ + Ctl(3, min_append_interval_ / 1ms) * 1ms, pending.start_time);
+      std::max(earliest_append_time_ + min_append_interval_, pending.start_time);
   RecordBuilder& builder =
       pending.builder.emplace(state, std::move(predecessors), previous_checksum);
   FillRecord(pending);
@@ -214,10 +212,8 @@ void Appender::StartAppend() {
 }
 
 Task<> Appender::SendAppend(PendingAppend& pending, LogAppend append) {
-  Trace(31, append.record.size(), append.pages.size());
   const StatusOr<AppendResult>& result =
       pending.result.emplace(co_await log_.Append(std::move(append)));
-  Trace(32);
   should_end_chain_ |= !result.ok() || !result->is_appended;
   wake_up_.NotifyAll();
 }

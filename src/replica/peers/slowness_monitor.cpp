@@ -8,7 +8,6 @@
 
 #include "common/log.h"
 #include "rpc/liveness.h"
-#include "common/trace_tmp.h"
 
 namespace waybill {
 namespace {
@@ -84,7 +83,6 @@ Duration SlownessMonitor::GetReferenceRoundTrip(Duration CoordinatorRoundTrips::
 }
 
 bool SlownessMonitor::IsSlow() const {
-  if (Ctl(0)) return false;
   const TimePoint now = runtime_.clock.GetTime();
   return std::ranges::any_of(stages_, [&](const Slowness& stage) { return stage.IsSlow(now); });
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "part/row_order.h"
-#include "common/trace_tmp.h"
 
 namespace waybill {
 namespace {
@@ -24,7 +23,7 @@ bool CommitChain::CanAddLink() const {
   const WriteOptions& options = context_.options.write;
   uint64_t byte_count = 0;
   for (const Link& link : links_) byte_count += link.part->GetInfo().byte_count;
-  return links_.size() < size_t(Ctl(1, options.max_parts_in_flight)) && byte_count < options.max_group_bytes &&
+  return links_.size() < options.max_parts_in_flight && byte_count < options.max_group_bytes &&
          IsUndecided(std::prev(links_.end()));
 }
 
@@ -80,8 +79,6 @@ bool CommitChain::FinishLink(LinkHandle link) {
 
 Task<Status> CommitChain::TryCommit(LinkHandle link) {
   ++link->trace.attempt_count;
-  g_is_writer = true;
-  Trace(22, state_.GetShardId(), link->cohort.id());
   receipts_.AddPart(link->identity.id, link->receipts);
   HolderPoll poll(context_.runtime.clock, votes_);
   poll.AddVote(peers_.MakeOwnVote(StorePart(link->part, link->head_version)));
@@ -95,7 +92,6 @@ Task<Status> CommitChain::TryCommit(LinkHandle link) {
       receipt.set_write_id(write_id);
       receipt.set_inserted_count(inserted_count);
     }
-    if (Ctl(9) && peer == peers_.GetPeers().back()) request.add_receipts()->set_write_id(1);
     poll.AddVote(
         peers_.RequestVote(kReplicateMethod, *peer, std::move(request), kReplicateTimeout));
   }
@@ -103,7 +99,6 @@ Task<Status> CommitChain::TryCommit(LinkHandle link) {
                                    std::bind_front(&PeerGroup::NeedsAnotherRack, &peers_))) {
     co_return MakeError(StatusCode::kUnavailable, "too few replicas synced the part");
   }
-  Trace(23, state_.GetShardId(), link->cohort.id());
   if (link->trace.attempt_count > 1 || context_.GetTime() < direct_end_time_) link->route = {};
   while (MayOvertakePredecessor(link)) co_await changed_.Wait();
 
@@ -118,7 +113,6 @@ Task<Status> CommitChain::TryCommit(LinkHandle link) {
   link->is_sent = true;
   changed_.NotifyAll();
   const auto outcome = co_await SendCommit(std::move(request), link->route);
-  Trace(24, state_.GetShardId(), link->cohort.id());
   link->is_sent = link->is_committed = outcome.ok() && *outcome == proto::COMMIT_OUTCOME_COMMITTED;
   // The later requests will fail too, and so would any that followed them before their repetition.
   for (auto later = link; !link->is_committed && later != links_.end(); ++later) {
@@ -158,7 +152,6 @@ Task<Status> CommitChain::StorePart(std::shared_ptr<const Part> part, LogIndex h
   const auto stored = state_.AddInsertPart(std::move(part), head_version);
   const Status status =
       stored.ok() ? co_await context_.store.WaitUntilDurable(*stored) : stored.status();
-  Trace(25, state_.GetShardId());
   // The peers can commit this part, but a writer that lacks it cannot check the next one. A
   // full disk moves the writer role already, and must leave the replica able to commit merges.
   if (!context_.store.GetDiskSpace().IsFull() &&

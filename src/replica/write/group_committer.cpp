@@ -5,7 +5,6 @@
 
 #include "common/log.h"
 #include "runtime/backoff.h"
-#include "common/trace_tmp.h"
 
 namespace waybill {
 namespace {
@@ -116,7 +115,7 @@ bool GroupCommitter::CanStartGroup() const {
 
 Duration GroupCommitter::GetGroupInterval() const {
   const WriteOptions& options = context_.options.write;
-  if (options.commit_tick > Duration()) return Ctl(0, options.commit_tick / 1ms) * 1ms;
+  if (options.commit_tick > Duration()) return options.commit_tick;
   const int shard_count = context_.topology->GetMessage().shards_size();
   return std::max(options.group_interval, shard_count * kMinClusterCommitInterval);
 }

@@ -7,7 +7,6 @@
 #include "event/expiry.h"
 #include "manifest/holder_digest.h"
 #include "manifest/retention.h"
-#include "common/trace_tmp.h"
 
 namespace waybill {
 namespace {
@@ -144,7 +143,6 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
                                    caller.GetDeadline()};
   CO_RETURN_IF_ERROR(queue_.CheckCapacity(admission));
   const TimePoint arrival_time = context_.GetTime();
-  Trace(20, state_.GetShardId(), request.cohort().id());
   const bool is_small = byte_count <= kMaxInlineBytes;
   const bool is_idle = RecordWrites(std::max(1, request.segments_size()));
   std::vector<RowBatch::Segment> segments;
@@ -174,7 +172,6 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
                                                        caller.GetDeadline());
     // The rows of a repeated check may be in a part that has lost.
     CO_RETURN_IF_ERROR(deadline ? WithOutcome(status, WriteOutcome::kUnknown) : status);
-    Trace(21, state_.GetShardId(), request.cohort().id());
     if (!deadline && !batch->GetRows().empty()) {
       CO_ASSIGN_OR_RETURN(ticket, co_await queue_.Acquire(admission));
       if (caller.IsExpired(context_.GetTime())) {

@@ -1,7 +1,6 @@
 #include "router/write/commit_relay.h"
 
 #include <algorithm>
-#include "common/trace_tmp.h"
 
 namespace waybill {
 
@@ -14,7 +13,6 @@ void CommitRelay::CancelCommit(ShardId shard_id, uint64_t tick) {
     return commit.shard_id == shard_id && commit.tick <= tick;
   });
   if (open_group_ != nullptr && IsComplete(*open_group_)) group_completed_.NotifyAll();
-  idle_.NotifyAll();
 }
 
 bool CommitRelay::IsComplete(const Group& group) const {
@@ -25,7 +23,6 @@ bool CommitRelay::IsComplete(const Group& group) const {
 Task<StatusOr<proto::CommitResponse>> CommitRelay::HandleCommit(proto::RelayCommitRequest request,
                                                                 Duration max_delay) {
   const ShardId shard_id = request.commit().cursor().shard_id();
-  Trace(12, shard_id, request.commit().cohort().id());
   late_shard_ids_.erase(shard_id);
   CancelCommit(shard_id, request.relay_tick());
   const bool is_first = open_group_ == nullptr;
@@ -46,7 +43,6 @@ Task<StatusOr<proto::CommitResponse>> CommitRelay::HandleCommit(proto::RelayComm
 }
 
 Task<> CommitRelay::SendGroup(std::shared_ptr<Group> group, TimePoint deadline) {
-  ++running_count_;
   co_await group_completed_.WaitUntil(clock_, deadline, [&] { return IsComplete(*group); });
   std::erase_if(expected_commits_, [&](const ExpectedCommit& commit) {
     if (commit.tick <= group->tick) late_shard_ids_.insert(commit.shard_id);
@@ -54,13 +50,8 @@ Task<> CommitRelay::SendGroup(std::shared_ptr<Group> group, TimePoint deadline) 
   });
   open_group_ = nullptr;
   ++call_count_;
-  const uint64_t cid = group->request.commits(0).cohort().id();
-  Trace(13, group->request.commits_size(), cid);
   group->response = co_await coordinators_.Call(kCommitGroupMethod, std::move(group->request));
-  Trace(15, 0, cid);
   group->finished.NotifyAll();
-  --running_count_;
-  idle_.NotifyAll();
 }
 
 }  // namespace waybill

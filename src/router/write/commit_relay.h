@@ -25,9 +25,6 @@ class CommitRelay {
   Task<StatusOr<proto::CommitResponse>> HandleCommit(proto::RelayCommitRequest request,
                                                      Duration max_delay);
 
-  Task<bool> WaitUntilIdle(TimePoint deadline) {
-    return idle_.WaitUntil(clock_, deadline, [this] { return expected_commits_.empty() && running_count_ == 0; });
-  }
   uint64_t GetCallCount() const { return call_count_; }
 
  private:
@@ -52,8 +49,7 @@ class CommitRelay {
   absl::flat_hash_set<ShardId> late_shard_ids_;
   std::shared_ptr<Group> open_group_;
   uint64_t call_count_ = 0;
-  Signal group_completed_, idle_;
-  int running_count_ = 0;
+  Signal group_completed_;
   TaskScope tasks_;
 };
 

@@ -5,7 +5,6 @@
 #include "manifest/proto_conversion.h"
 #include "router/partitioned_batch.h"
 #include "rpc/error_codec.h"
-#include "common/trace_tmp.h"
 
 namespace waybill {
 namespace {
@@ -107,7 +106,7 @@ void WriteRelay::AddSegments(const proto::RelayWriteRequest& request, TimePoint 
 }
 
 Duration WriteRelay::GetTick() const {
-  if (configured_tick_ > Duration()) return Ctl(0, configured_tick_ / 1ms) * 1ms;
+  if (configured_tick_ > Duration()) return configured_tick_;
   const SharedTopology& topology = topology_.GetTopology();
   return std::max(kMinRelayTick,
                   (topology ? topology->GetMessage().shards_size() : 0) * kTickPerShard);
@@ -118,27 +117,13 @@ Task<> WriteRelay::RunTicks() {
   for (TimePoint send_time = TimePoint::min();; send_time = clock_.GetTime()) {
     while (requests_.empty()) co_await request_added_.Wait();
     const Duration tick = GetTick();
-    const int64_t phases = Ctl(8, 1);
-    const int64_t phase = int64_t((std::get<1>(requests_.begin()->first) / 2 + (1ull << 40)) / ((1ull << 63) / 6)) % phases;
-    const Duration shift = tick * phase / phases;
-    if (Ctl(10)) {
-      const Duration wall = clock_.GetWallTimeUs() * 1us - shift;
-      const int64_t last = int64_t(cohort_.id() & ((1ull << 50) - 1));
-      if ((wall + tick / 8) / tick <= last && last - wall / tick < 2) co_await SleepFor(clock_, (last + 1) * tick - wall);
-      if (Ctl(10) == 1) {
-        co_await request_finished_.WaitUntil(clock_, send_time + 60ms, [&] { return running_count_ == 0; });
-      } else {
-        co_await commits_.WaitUntilIdle(send_time + 60ms);
-      }
-      if (requests_.empty()) continue;
-    } else if (send_time > clock_.GetTime() - kIdleTickCount * tick) {
-      co_await SleepFor(clock_, tick - (clock_.GetWallTimeUs() * 1us - shift) % tick);
+    if (send_time > clock_.GetTime() - kIdleTickCount * tick) {
+      co_await SleepFor(clock_, tick - clock_.GetWallTimeUs() * 1us % tick);
     }
     ++tick_count_;
     // The timer may be early by the wall clock.
-    cohort_.set_id((clock_.GetWallTimeUs() * 1us - shift + tick / 8) / tick + (phase << 50));
-    Trace(10, 0, cohort_.id());
-    cohort_.set_call_count(CountRelayGroups(*topology_.GetTopology(), options_) / phases);
+    cohort_.set_id((clock_.GetWallTimeUs() * 1us + tick / 8) / tick);
+    cohort_.set_call_count(CountRelayGroups(*topology_.GetTopology(), options_));
     for (auto& [key, request] : std::exchange(requests_, {})) {
       tasks_.Spawn(SendRequest(key, std::move(request)));
     }
@@ -150,8 +135,6 @@ Task<> WriteRelay::SendRequest(RequestKey key, ShardRequest request) {
   const HashRange hash_range = {first_hash, last_hash};
   const ShardId shard_id = GetShardForHash(*topology_.GetTopology(), first_hash).id();
   const uint64_t tick = tick_count_;
-  const uint64_t cohort_id = cohort_.id();
-  Trace(11, shard_id, cohort_id);
   ToProto(hash_range, request.message.mutable_hash_range());
   request.message.set_is_live(!is_late);
   request.message.set_relay_node_id(node_id_);
@@ -167,10 +150,7 @@ Task<> WriteRelay::SendRequest(RequestKey key, ShardRequest request) {
                          .has_other_route = true};
   WriteAttempts attempts;
   const auto get_request = [&]() -> proto::WriteRequest& { return request.message; };
-  if (!is_late) ++running_count_;
   auto response = co_await sender_.SendRequest(hash_range, get_request, progress, attempts);
-  if (!is_late && --running_count_ == 0) request_finished_.NotifyAll();
-  Trace(14, shard_id, cohort_id);
   if (!is_late) commits_.CancelCommit(shard_id, tick);
 
   google::protobuf::RepeatedPtrField<proto::WriteResponse> counts;

@@ -67,8 +67,7 @@ class WriteRelay {
   TimePoint yield_end_time_ = TimePoint::min();
   uint64_t segment_count_ = 0;
   uint64_t request_count_ = 0;
-  Signal request_added_, request_finished_;
-  int running_count_ = 0;
+  Signal request_added_;
   TaskScope tasks_;
 };
 
