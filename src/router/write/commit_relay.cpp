@@ -12,19 +12,40 @@ void CommitRelay::CancelCommit(ShardId shard_id, uint64_t tick) {
   std::erase_if(expected_commits_, [&](const ExpectedCommit& commit) {
     return commit.shard_id == shard_id && commit.tick <= tick;
   });
-  if (open_group_ != nullptr && IsComplete(*open_group_)) group_completed_.NotifyAll();
+  expectation_changed_.NotifyAll();
 }
 
-bool CommitRelay::IsComplete(const Group& group) const {
-  return std::ranges::none_of(
-      expected_commits_, [&](const ExpectedCommit& commit) { return commit.tick <= group.tick; });
+bool CommitRelay::HaveCommitsArrived(uint64_t tick) const {
+  return std::ranges::all_of(expected_commits_, [&](const ExpectedCommit& commit) {
+    return commit.tick > tick || commit.has_arrived;
+  });
+}
+
+void CommitRelay::MarkLateShards(uint64_t tick) {
+  for (const ExpectedCommit& commit : expected_commits_) {
+    if (commit.tick <= tick && !commit.has_arrived) late_shard_ids_.insert(commit.shard_id);
+  }
+  std::erase_if(expected_commits_, [&](const ExpectedCommit& commit) {
+    return late_shard_ids_.contains(commit.shard_id);
+  });
+  expectation_changed_.NotifyAll();
+}
+
+Task<> CommitRelay::WaitForCommits(uint64_t tick, TimePoint deadline) {
+  const bool are_answered = co_await expectation_changed_.WaitUntil(clock_, deadline, [&] {
+    return expected_commits_.empty() || expected_commits_.front().tick > tick;
+  });
+  if (!are_answered) MarkLateShards(tick);
 }
 
 Task<StatusOr<proto::CommitResponse>> CommitRelay::HandleCommit(proto::RelayCommitRequest request,
                                                                 Duration max_delay) {
   const ShardId shard_id = request.commit().cursor().shard_id();
   late_shard_ids_.erase(shard_id);
-  CancelCommit(shard_id, request.relay_tick());
+  for (ExpectedCommit& commit : expected_commits_) {
+    commit.has_arrived |= commit.shard_id == shard_id && commit.tick <= request.relay_tick();
+  }
+  expectation_changed_.NotifyAll();
   const bool is_first = open_group_ == nullptr;
   if (is_first) open_group_ = std::make_shared<Group>(Group{.tick = request.relay_tick()});
   const std::shared_ptr<Group> group = open_group_;
@@ -33,6 +54,7 @@ Task<StatusOr<proto::CommitResponse>> CommitRelay::HandleCommit(proto::RelayComm
   if (is_first) tasks_.Spawn(SendGroup(group, clock_.GetTime() + max_delay));
 
   while (!group->response) co_await group->finished.Wait();
+  CancelCommit(shard_id, request.relay_tick());
   CO_RETURN_IF_ERROR(group->response->status());
   auto& commits = *(*group->response)->mutable_commits();
   if (index >= commits.size() || commits[index].outcome() == proto::COMMIT_OUTCOME_UNSPECIFIED) {
@@ -43,11 +65,9 @@ Task<StatusOr<proto::CommitResponse>> CommitRelay::HandleCommit(proto::RelayComm
 }
 
 Task<> CommitRelay::SendGroup(std::shared_ptr<Group> group, TimePoint deadline) {
-  co_await group_completed_.WaitUntil(clock_, deadline, [&] { return IsComplete(*group); });
-  std::erase_if(expected_commits_, [&](const ExpectedCommit& commit) {
-    if (commit.tick <= group->tick) late_shard_ids_.insert(commit.shard_id);
-    return late_shard_ids_.contains(commit.shard_id);
-  });
+  co_await expectation_changed_.WaitUntil(clock_, deadline,
+                                          [&] { return HaveCommitsArrived(group->tick); });
+  MarkLateShards(group->tick);
   open_group_ = nullptr;
   ++call_count_;
   group->response = co_await coordinators_.Call(kCommitGroupMethod, std::move(group->request));

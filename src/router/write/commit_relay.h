@@ -21,6 +21,10 @@ class CommitRelay {
   // The request of that tick has ended, and so needs no further commit.
   void CancelCommit(ShardId shard_id, uint64_t tick);
 
+  // Returns when the coordinator has answered the expected commits up to tick. Those that have not
+  // arrived by deadline are late.
+  Task<> WaitForCommits(uint64_t tick, TimePoint deadline);
+
   // A commit waits for the others for at most max_delay.
   Task<StatusOr<proto::CommitResponse>> HandleCommit(proto::RelayCommitRequest request,
                                                      Duration max_delay);
@@ -31,6 +35,7 @@ class CommitRelay {
   struct ExpectedCommit {
     ShardId shard_id;
     uint64_t tick;
+    bool has_arrived = false;
   };
 
   struct Group {
@@ -40,16 +45,18 @@ class CommitRelay {
     Signal finished;
   };
 
-  bool IsComplete(const Group& group) const;
+  bool HaveCommitsArrived(uint64_t tick) const;
+  // Stops expecting the shards whose commit up to tick has not arrived.
+  void MarkLateShards(uint64_t tick);
   Task<> SendGroup(std::shared_ptr<Group> group, TimePoint deadline);
 
   Clock& clock_;
   CoordinatorClient& coordinators_;
-  std::vector<ExpectedCommit> expected_commits_;
+  std::vector<ExpectedCommit> expected_commits_;  // In the order of their ticks.
   absl::flat_hash_set<ShardId> late_shard_ids_;
   std::shared_ptr<Group> open_group_;
   uint64_t call_count_ = 0;
-  Signal group_completed_;
+  Signal expectation_changed_;
   TaskScope tasks_;
 };
 

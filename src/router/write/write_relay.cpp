@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kTickPerShard = 33us;
 // After so many ticks without rows, waiting for the next one would combine nothing.
 constexpr int kIdleTickCount = 4;
+// The longest wait of a tick for the commits of earlier ones.
+constexpr Duration kMaxTickDelay = 50ms;
 // All gateways leave a relay that has failed for one, since two relays double a group's commits.
 constexpr Duration kYieldDuration = 1min;
 
@@ -33,11 +35,12 @@ Status CheckSegments(const proto::RelayWriteRequest& request) {
 
 WriteRelay::WriteRelay(Runtime& runtime, RpcClient& rpc, CoordinatorClient& coordinators,
                        TopologyWatcher& topology, RelayOptions options, Duration tick,
-                       std::function<bool()> is_fit)
+                       size_t max_parts_in_flight, std::function<bool()> is_fit)
     : clock_(runtime.clock),
       topology_(topology),
       options_(options),
       configured_tick_(tick),
+      max_parts_in_flight_(max_parts_in_flight),
       is_fit_(std::move(is_fit)),
       sender_(runtime, rpc, topology),
       commits_(runtime.clock, coordinators) {}
@@ -45,7 +48,7 @@ WriteRelay::WriteRelay(Runtime& runtime, RpcClient& rpc, CoordinatorClient& coor
 void WriteRelay::Start(RpcServer& server) {
   server.AddMethod(kRelayWriteMethod, std::bind_front(&WriteRelay::HandleWrite, this));
   server.AddMethod(kRelayCommitMethod, [this](proto::RelayCommitRequest request) {
-    return commits_.HandleCommit(std::move(request), GetTick() / 2);
+    return commits_.HandleCommit(std::move(request), (GetTick() + tick_delay_) / 2);
   });
   tasks_.Spawn(RunTicks());
 }
@@ -112,21 +115,32 @@ Duration WriteRelay::GetTick() const {
                   (topology ? topology->GetMessage().shards_size() : 0) * kTickPerShard);
 }
 
-// The ticks follow the wall clock, so that the commits of all groups share an append.
+// The ticks follow the wall clock, so that the commits of all groups share an append. One at which
+// the writers could start no part waits for that append's answer, which all relays get together.
 Task<> WriteRelay::RunTicks() {
-  for (TimePoint send_time = TimePoint::min();; send_time = clock_.GetTime()) {
+  for (TimePoint send_time = TimePoint::min();;) {
+    const bool has_missed_tick = requests_.empty();
     while (requests_.empty()) co_await request_added_.Wait();
     const Duration tick = GetTick();
-    if (send_time > clock_.GetTime() - kIdleTickCount * tick) {
+    if (has_missed_tick && send_time > clock_.GetTime() - kIdleTickCount * tick) {
       co_await SleepFor(clock_, tick - clock_.GetWallTimeUs() * 1us % tick);
     }
-    ++tick_count_;
+    send_time = clock_.GetTime();
+    const Duration wall_time = clock_.GetWallTimeUs() * 1us;
     // The timer may be early by the wall clock.
-    cohort_.set_id((clock_.GetWallTimeUs() * 1us + tick / 8) / tick);
+    const int64_t tick_index = (wall_time + tick / 8) / tick;
+    ++tick_count_;
+    cohort_.set_id(tick_index);
     cohort_.set_call_count(CountRelayGroups(*topology_.GetTopology(), options_));
     for (auto& [key, request] : std::exchange(requests_, {})) {
       tasks_.Spawn(SendRequest(key, std::move(request)));
     }
+    co_await SleepUntil(clock_, send_time + (tick_index + 1) * tick - wall_time);
+    if (tick_count_ < max_parts_in_flight_) continue;
+    const TimePoint due_time = clock_.GetTime();
+    co_await commits_.WaitForCommits(tick_count_ + 1 - max_parts_in_flight_,
+                                     due_time + kMaxTickDelay);
+    tick_delay_ = std::min(clock_.GetTime() - due_time, kMaxTickDelay);
   }
 }
 

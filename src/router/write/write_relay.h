@@ -18,10 +18,10 @@ namespace waybill {
 class WriteRelay {
  public:
   // A tick of zero is chosen by the size of the cluster. is_fit says whether this node is ready,
-  // and not slow.
+  // and not slow. max_parts_in_flight is the writers' limit.
   WriteRelay(Runtime& runtime, RpcClient& rpc, CoordinatorClient& coordinators,
              TopologyWatcher& topology, RelayOptions options, Duration tick,
-             std::function<bool()> is_fit);
+             size_t max_parts_in_flight, std::function<bool()> is_fit);
 
   void Start(RpcServer& server);
   void SetNodeId(NodeId node_id) { node_id_ = node_id; }
@@ -57,12 +57,14 @@ class WriteRelay {
   TopologyWatcher& topology_;
   const RelayOptions options_;
   const Duration configured_tick_;
+  const size_t max_parts_in_flight_;
   const std::function<bool()> is_fit_;
   ShardSender sender_;
   CommitRelay commits_;
   NodeId node_id_ = 0;
   std::map<RequestKey, ShardRequest> requests_;
   uint64_t tick_count_ = 0;
+  Duration tick_delay_{};       // The last tick's wait for earlier commits.
   proto::CommitCohort cohort_;  // Of the last tick.
   TimePoint yield_end_time_ = TimePoint::min();
   uint64_t segment_count_ = 0;

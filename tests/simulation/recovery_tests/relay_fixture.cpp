@@ -14,21 +14,24 @@ constexpr Duration kMeanBatchInterval = 3ms;
 constexpr size_t kRowsPerShard = 2;
 constexpr size_t kPaddingSize = 2400;
 
-Scenario MakeScenario(size_t shard_count, RelayOptions relay_options) {
+Scenario MakeScenario(size_t shard_count, RelayOptions relay_options,
+                      const std::function<void(Scenario&)>& change_scenario) {
   Scenario scenario = MakeRealisticScenario(shard_count);
   scenario.spare_node_count = kGatewayCount;
   scenario.node.relay = relay_options;
   scenario.node.replica.write.min_relayed_writes_per_tick = 0.1;  // 50 a second.
+  if (change_scenario) change_scenario(scenario);
   return scenario;
 }
 
 }  // namespace
 
 // --gtest_random_seed selects other runs.
-RelayFixture::RelayFixture(RelayOptions relay_options)
+RelayFixture::RelayFixture(RelayOptions relay_options,
+                           const std::function<void(Scenario&)>& change_scenario)
     : world_(1 + GTEST_FLAG_GET(random_seed)),
       logger_(world_, std::getenv("WAYBILL_TEST_VERBOSE") != nullptr),
-      scenario_(MakeScenario(kShardCount, relay_options)),
+      scenario_(MakeScenario(kShardCount, relay_options, change_scenario)),
       cluster_(world_, scenario_, verdict_),
       random_(world_.GetRandom().DrawBits()),
       rpc_(cluster_.GetClientRuntime()),

@@ -25,7 +25,8 @@ class RelayFixture : public testing::Test {
     Duration longest_wait{};
   };
 
-  explicit RelayFixture(RelayOptions relay_options = {.min_shard_count = kShardCount});
+  explicit RelayFixture(RelayOptions relay_options = {.min_shard_count = kShardCount},
+                        const std::function<void(Scenario&)>& change_scenario = nullptr);
   ~RelayFixture() override;
 
   // As many bytes for each shard as the standard load. Some batches repeat acknowledged rows.

@@ -237,6 +237,57 @@ TEST_F(SmallClusterTest, CommitsOfABatchShareOneAppend) {
   FinishLoad();
 }
 
+// The settings of a large local cluster, with a tick that is shorter than a commit.
+class DelayedTickTest : public RelayFixture {
+ protected:
+  explicit DelayedTickTest(size_t group_shard_count = kShardCount)
+      : RelayFixture({.min_shard_count = kShardCount, .group_shard_count = group_shard_count},
+                     [](Scenario& scenario) {
+                       scenario.node.replica.write.commit_tick = 5ms;
+                       scenario.node.replica.write.max_parts_in_flight = 1;
+                       scenario.coordinator.max_appends_in_flight = 1;
+                       scenario.coordinator.min_append_interval = 5ms;
+                     }) {}
+};
+
+class TwoRelayDelayedTickTest : public DelayedTickTest {
+ protected:
+  TwoRelayDelayedTickTest() : DelayedTickTest(kShardCount / 2) {}
+};
+
+TEST_F(TwoRelayDelayedTickTest, EachRequestGetsAPartAndTheRelaysShareAppends) {
+  StartLoad();
+  const auto get_log_index = [&] {
+    return world_.RunTask(WriteRows(GetGateway(0), MakeRows(8))).token_index;
+  };
+  const LogIndex first_index = get_log_index();
+  request_counts_.clear();
+  world_.RunFor(3s);
+  const size_t append_count = get_log_index() - first_index;
+  EXPECT_GT(request_counts_[kRelayCommitMethod.id], 400);
+  EXPECT_LE(request_counts_[kWriteMethod.id], request_counts_[kRelayCommitMethod.id] * 5 / 4);
+  EXPECT_LE(append_count, request_counts_[kCommitGroupMethod.id] * 2 / 3);
+  FinishLoad();
+}
+
+TEST_F(DelayedTickTest, ShardWithoutQuorumDoesNotDelayTheTicksOfItsGroup) {
+  load_shard_count_ = kShardCount - 1;
+  StartLoad();
+  const Latencies steady = MeasureLatencies(2s);
+  GetReplica(kShardCount - 1, 1).process.Pause();
+  GetReplica(kShardCount - 1, 2).process.Pause();
+  std::vector<std::optional<WriteResult>> results(200);
+  TaskScope writes;
+  writes.Spawn(CallRepeatedly(cluster_.GetClientClock(), results.size(), [&](size_t index) {
+    writes.Spawn(
+        World::StoreResult(WriteRows(GetGateway(0), MakeRows(kShardCount)), results[index]));
+  }));
+  const Latencies latencies = MeasureLatencies(2s);
+  EXPECT_LE(latencies.p50 / 1us, steady.p50 * 5 / 4 / 1us);
+  EXPECT_LE(latencies.longest_wait / 1ms, 200);
+  ASSERT_TRUE(world_.RunUntil([&] { return writes.IsEmpty(); }));
+}
+
 enum class Fault : uint8_t { kCrash, kPause, kCutOff, kCutOffFromCoordinators, kRackPause };
 constexpr auto kFaultNames = std::to_array<std::string_view>(
     {"Crash", "Pause", "CutOff", "CutOffFromCoordinators", "RackPause"});
