@@ -93,13 +93,20 @@ Task<> RelayFixture::WriteBatch() {
   const std::string rows = MakeRows(row_count, load_shard_count_);
   const std::string repeated_rows = random_.DrawBool(0.1) ? acknowledged_rows_ : "";
   const Duration start_time = world_.GetElapsedTime();
-  const WriteResult result =
-      co_await WriteRows(GetGateway(random_.DrawIndex(kGatewayCount)), repeated_rows + rows);
+  Server& gateway = GetGateway(random_.DrawIndex(kGatewayCount));
+  const WriteResult result = co_await WriteRows(gateway, repeated_rows + rows);
   latencies_.push_back(world_.GetElapsedTime() - start_time);
   EXPECT_EQ(result.error, OkStatus());
   EXPECT_EQ(result.inserted_count, row_count) << "wrong count";
   EXPECT_EQ(result.duplicate_count, SplitRows(repeated_rows).size()) << "wrong count";
-  EXPECT_EQ(result.uncertain_count + result.repeated_count, 0) << "wrong count";
+  EXPECT_EQ(result.repeated_count, 0) << "wrong count";
+  const size_t shard_count = GetNodeRouter(*gateway.node).GetTopology()->GetMessage().shards_size();
+  if (shard_count > kShardCount && !split_time_) split_time_ = world_.GetElapsedTime();
+  // A successor's receipts begin at the split, and must exceed a repeated write's age by 2.5%.
+  const bool may_precede_receipts =
+      split_time_ && start_time <= *split_time_ + latencies_.back() / 40;
+  EXPECT_LE(result.uncertain_count, may_precede_receipts ? SplitRows(repeated_rows).size() : 0)
+      << "wrong count";
   acknowledged_rows_ = rows;
 }
 

@@ -69,6 +69,7 @@ class RelayFixture : public testing::Test {
   uint64_t inserted_count_ = 0;
   std::string acknowledged_rows_;
   std::vector<Duration> latencies_;
+  std::optional<Duration> split_time_;  // When a batch first ended at a gateway that knew of it.
   TaskScope batches_;
   TaskScope load_;
 };
