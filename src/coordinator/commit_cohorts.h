@@ -11,18 +11,6 @@ namespace waybill {
 // the last of them anyway, and that one would otherwise wait for an append of the first.
 class CommitCohorts {
  public:
-  // Exists from the arrival of a relay's call until a record takes its commits.
-  class WaitingRelay {
-   public:
-    explicit WaitingRelay(CommitCohorts& cohorts) : count_(++cohorts.waiting_relay_count_) {}
-    WaitingRelay(const WaitingRelay&) = delete;
-    WaitingRelay& operator=(const WaitingRelay&) = delete;
-    ~WaitingRelay() { --count_; }
-
-   private:
-    size_t& count_;
-  };
-
   // Counts a commit call, and returns whether it should wait for the other calls of its cohort.
   Urgency AddCall(const proto::CommitCohort& cohort) {
     if (cohort.call_count() <= 1) return Urgency::kImmediate;
@@ -34,14 +22,6 @@ class CommitCohorts {
     return ++entry->call_count < cohort.call_count() ? Urgency::kIncomplete : Urgency::kImmediate;
   }
 
-  // As AddCall. The relays may give a delayed tick different ids, so a waiting call of each
-  // suffices.
-  Urgency AddRelayCall(const proto::CommitCohort& cohort) {
-    const bool is_complete =
-        AddCall(cohort) == Urgency::kImmediate || waiting_relay_count_ >= cohort.call_count();
-    return is_complete ? Urgency::kImmediate : Urgency::kIncompleteTick;
-  }
-
  private:
   static constexpr size_t kMaxCohortCount = 16;
 
@@ -51,7 +31,6 @@ class CommitCohorts {
   };
 
   std::deque<Cohort> cohorts_;  // The newest first.
-  size_t waiting_relay_count_ = 0;
 };
 
 }  // namespace waybill

@@ -153,13 +153,10 @@ Task<StatusOr<proto::CommitResponse>> RequestHandler::HandleCommit(proto::Commit
 Task<StatusOr<proto::CommitGroupResponse>> RequestHandler::HandleCommitGroup(
     proto::CommitGroupRequest request) {
   CO_RETURN_IF_ERROR(CheckInitialized());
-  std::optional<CommitCohorts::WaitingRelay> waiting_relay(std::in_place, cohorts_);
-  const Urgency urgency = request.commits().empty()
-                              ? Urgency::kImmediate
-                              : cohorts_.AddRelayCall(request.commits(0).cohort());
+  const Urgency urgency = request.commits().empty() ? Urgency::kImmediate
+                                                    : cohorts_.AddCall(request.commits(0).cohort());
   std::vector<proto::CommitOutcome> outcomes;
   const auto command = [&](RecordBuilder& builder) {
-    waiting_relay.reset();
     outcomes.clear();
     for (const proto::CommitRequest& commit : request.commits()) {
       const Decision<proto::CommitOutcome> decision = builder.AddCommit(commit);

@@ -75,8 +75,8 @@ std::string FormatLogTail(const std::string& path) {
 
 constexpr size_t kMinLargeClusterProcessCount = 96;
 
-// That many processes saturate one machine, where fewer and larger commits are faster than
-// overlapping ones. See WriteOptions::commit_tick and journal/one-machine-load.md.
+// That many processes saturate one machine, so a shard makes few and large commits. Each of the six
+// relay groups needs an append in each tick. See WriteOptions::commit_tick.
 void AppendLargeClusterFlags(const LocalProcess& process, std::span<const ConfigEntry> entries,
                              std::vector<std::string>& arguments) {
   const auto add_default = [&](ProcessRole role, std::string key, int value) {
@@ -84,11 +84,11 @@ void AppendLargeClusterFlags(const LocalProcess& process, std::span<const Config
     std::ranges::replace(key, '_', '-');
     arguments.push_back(fmt::format("--{}={}", key, value));
   };
-  add_default(ProcessRole::kNode, "commit_tick_ms", 20);
+  add_default(ProcessRole::kNode, "commit_tick_ms", 18);
   add_default(ProcessRole::kNode, "parts_in_flight", 1);
   add_default(ProcessRole::kNode, "verify_mib_per_second", 3);
-  add_default(ProcessRole::kCoordinator, "appends_in_flight", 1);
-  add_default(ProcessRole::kCoordinator, "append_interval_ms", 5);
+  add_default(ProcessRole::kCoordinator, "appends_in_flight", 3);
+  add_default(ProcessRole::kCoordinator, "append_interval_ms", 2);
 }
 
 }  // namespace

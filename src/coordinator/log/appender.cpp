@@ -51,7 +51,6 @@ Task<Status> Appender::SubmitCommand(Urgency urgency, Command command) {
   TimePoint append_time = now;
   if (urgency == Urgency::kDelayable && IsActive()) append_time += kMaxSharingDelay;
   if (urgency == Urgency::kIncomplete && IsActive()) append_time += min_append_interval_;
-  if (urgency == Urgency::kIncompleteTick && IsActive()) append_time += 2 * min_append_interval_;
   if (append_time < append_time_) {
     append_time_ = append_time;
     wake_up_.NotifyAll();

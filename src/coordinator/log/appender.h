@@ -20,9 +20,6 @@ enum class Urgency : uint8_t {
   kDelayable,  // May wait briefly for a write to share.
   // Further commands of its cohort are about to arrive, so it waits for one append interval.
   kIncomplete,
-  // The same for a tick of the relays. It waits for two intervals, which lets relays whose ticks
-  // are delayed by different appends meet again.
-  kIncompleteTick,
   kImmediate,
   // Also precedes the waiting commands, so that no commit counts an incarnation that ends in the
   // same record, and a shard's commits cannot keep deferring a change of that shard. Its record

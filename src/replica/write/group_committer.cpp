@@ -101,8 +101,9 @@ Task<> GroupCommitter::FormGroups() {
     // A full group leaves a backlog, which should not wait for the interval.
     if (queue_.empty()) next_start_time = GetNextStartTime();
     // Other rows should join the next tick, and not start a group just before it.
-    if (is_relay_tick && queue_.empty())
-      next_start_time += (next_start_time - context_.GetTime()) / 2;
+    if (is_relay_tick && queue_.empty()) {
+      next_start_time = context_.GetTime() + GetGroupInterval() * 3 / 2;
+    }
     co_await StartGroup(std::move(group));
   }
 }

@@ -115,23 +115,41 @@ Duration WriteRelay::GetTick() const {
                   (topology ? topology->GetMessage().shards_size() : 0) * kTickPerShard);
 }
 
-// The ticks follow the wall clock, so that the commits of all groups share an append. One at which
-// the writers could start no part waits for that append's answer, which all relays get together.
+// The default ticks coincide, so that the commits of all groups share an append. A configured tick
+// is for a shared disk, where the groups take turns instead of queueing (journal/ack-tail.md).
+Duration WriteRelay::GetTickOffset() const {
+  const Topology& topology = *topology_.GetTopology();
+  const size_t group_count = CountRelayGroups(topology, options_);
+  const size_t shard_count = topology.GetMessage().shards_size();
+  const size_t shard_index = topology.GetShardIndex(std::get<1>(requests_.begin()->first));
+  for (size_t index = 0; index < group_count; ++index) {
+    if (GetGroupShardIndexes(index, group_count, shard_count).Contains(shard_index)) {
+      return configured_tick_ * int64_t(index) / int64_t(group_count);
+    }
+  }
+  return {};
+}
+
+// The ticks follow the wall clock. One at which the writers could start no part is delayed.
 Task<> WriteRelay::RunTicks() {
   for (TimePoint send_time = TimePoint::min();;) {
     const bool has_missed_tick = requests_.empty();
     while (requests_.empty()) co_await request_added_.Wait();
     const Duration tick = GetTick();
+    const Duration offset = GetTickOffset();
+    const auto get_wall_time = [&] { return clock_.GetWallTimeUs() * 1us - offset; };
     if (has_missed_tick && send_time > clock_.GetTime() - kIdleTickCount * tick) {
-      co_await SleepFor(clock_, tick - clock_.GetWallTimeUs() * 1us % tick);
+      co_await SleepFor(clock_, tick - get_wall_time() % tick);
     }
     send_time = clock_.GetTime();
-    const Duration wall_time = clock_.GetWallTimeUs() * 1us;
+    const Duration wall_time = get_wall_time();
     // The timer may be early by the wall clock.
     const int64_t tick_index = (wall_time + tick / 8) / tick;
     ++tick_count_;
-    cohort_.set_id(tick_index);
-    cohort_.set_call_count(CountRelayGroups(*topology_.GetTopology(), options_));
+    if (configured_tick_ == Duration()) {
+      cohort_.set_id(tick_index);
+      cohort_.set_call_count(CountRelayGroups(*topology_.GetTopology(), options_));
+    }
     for (auto& [key, request] : std::exchange(requests_, {})) {
       tasks_.Spawn(SendRequest(key, std::move(request)));
     }

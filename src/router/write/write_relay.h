@@ -50,6 +50,8 @@ class WriteRelay {
   void AddSegments(const proto::RelayWriteRequest& request, TimePoint deadline,
                    const std::shared_ptr<GatewayCall>& call);
   Duration GetTick() const;
+  // Of the group of the first waiting request, which must exist.
+  Duration GetTickOffset() const;
   Task<> RunTicks();
   Task<> SendRequest(RequestKey key, ShardRequest request);
 

@@ -237,36 +237,58 @@ TEST_F(SmallClusterTest, CommitsOfABatchShareOneAppend) {
   FinishLoad();
 }
 
-// The settings of a large local cluster, with a tick that is shorter than a commit.
-class DelayedTickTest : public RelayFixture {
+// The settings for a shared disk.
+class ConfiguredTickFixture : public RelayFixture {
  protected:
-  explicit DelayedTickTest(size_t group_shard_count = kShardCount)
-      : RelayFixture({.min_shard_count = kShardCount, .group_shard_count = group_shard_count},
-                     [](Scenario& scenario) {
-                       scenario.node.replica.write.commit_tick = 5ms;
-                       scenario.node.replica.write.max_parts_in_flight = 1;
-                       scenario.coordinator.max_appends_in_flight = 1;
-                       scenario.coordinator.min_append_interval = 5ms;
-                     }) {}
+  ConfiguredTickFixture(Duration tick, size_t group_count)
+      : RelayFixture(
+            {.min_shard_count = kShardCount, .group_shard_count = kShardCount / group_count},
+            [tick](Scenario& scenario) {
+              scenario.node.replica.write.commit_tick = tick;
+              scenario.node.replica.write.max_parts_in_flight = 1;
+            }) {}
 };
 
-class TwoRelayDelayedTickTest : public DelayedTickTest {
+class StaggeredTickTest : public ConfiguredTickFixture {
  protected:
-  TwoRelayDelayedTickTest() : DelayedTickTest(kShardCount / 2) {}
+  static constexpr Duration kTick = 60ms;
+  StaggeredTickTest() : ConfiguredTickFixture(kTick, /*group_count=*/2) {}
 };
 
-TEST_F(TwoRelayDelayedTickTest, EachRequestGetsAPartAndTheRelaysShareAppends) {
+TEST_F(StaggeredTickTest, GroupsTakeTurnsAndCommitOnceInEachTick) {
+  // The nodes share a machine.
+  for (Server& server : cluster_.GetServers()) server.process.SetWallClockError({});
   StartLoad();
-  const auto get_log_index = [&] {
-    return world_.RunTask(WriteRows(GetGateway(0), MakeRows(8))).token_index;
-  };
-  const LogIndex first_index = get_log_index();
+  constexpr size_t kTickCount = 40;
+  constexpr Duration kWindow = kTick / 4;
+  request_counts_.clear();
+  insert_commit_count_ = 0;
+  size_t shared_window_count = 0;
+  for (size_t index = 0; index < kTickCount * (kTick / kWindow); ++index) {
+    const size_t old_count = request_counts_[kWriteMethod.id];
+    world_.RunFor(kWindow);
+    if (request_counts_[kWriteMethod.id] - old_count > kShardCount / 2) ++shared_window_count;
+  }
+  // A relay that pauses sends in another window.
+  EXPECT_LE(shared_window_count, kTickCount / 10);
+  EXPECT_GE(request_counts_[kRelayCommitMethod.id], kShardCount * kTickCount * 9 / 10);
+  EXPECT_LE(request_counts_[kRelayCommitMethod.id] + insert_commit_count_,
+            kShardCount * (kTickCount + 1));
+  FinishLoad();
+}
+
+// The tick is shorter than a commit.
+class DelayedTickTest : public ConfiguredTickFixture {
+ protected:
+  DelayedTickTest() : ConfiguredTickFixture(5ms, /*group_count=*/1) {}
+};
+
+TEST_F(DelayedTickTest, EachRequestGetsAPartOfItsOwn) {
+  StartLoad();
   request_counts_.clear();
   world_.RunFor(3s);
-  const size_t append_count = get_log_index() - first_index;
   EXPECT_GT(request_counts_[kRelayCommitMethod.id], 400);
   EXPECT_LE(request_counts_[kWriteMethod.id], request_counts_[kRelayCommitMethod.id] * 5 / 4);
-  EXPECT_LE(append_count, request_counts_[kCommitGroupMethod.id] * 2 / 3);
   FinishLoad();
 }
 
