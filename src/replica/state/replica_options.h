@@ -11,8 +11,8 @@ struct WriteOptions {
   // The least time between the starts of two group commits of one shard. It caps the sync rate.
   Duration group_interval = 2ms;
   // If set, groups start only on wall-clock ticks of this length. Where dozens of nodes share a
-  // disk, their syncs then share its flushes, which saves cores and a fifth of the p99. It is off
-  // because elsewhere it only adds its length to the latency (journal/group-commit.md).
+  // disk, that saves cores and lowers the p99; relays then tick in turn. It is off because
+  // elsewhere it only adds its length to the latency (journal/ack-tail.md).
   Duration commit_tick{};
   // Below this rate the gateways bypass the relays, whose hops would save them few messages.
   double min_relayed_writes_per_tick = 1.5;
