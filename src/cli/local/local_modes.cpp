@@ -26,7 +26,7 @@ void RestrictClusterModes(const std::string& directory, const ClusterLayout& lay
     const std::string name = entry->path().filename();
     if (layout.FindProcess(name) == nullptr && std::ranges::count(kEntryNames, name) == 0) {
       has_other_entries = true;
-    } else {
+    } else if (!IsModeRestricted(entry->path())) {
       RestrictTreeModes(entry->path());
     }
   }
