@@ -150,4 +150,4 @@ other run had a failed request or a wrong answer.
 
 A later series at 48 x 3 had a median of 98 to 118 ms, against release 3's 69 to 97. The load was 500 batches a second, below the threshold of 625. Yet the counters showed
 a fifth of the shares and a third of the commits passing a relay. A gateway ended its bypass if any one of 48 writers reported a high rate, and a
-writer that has stalled counts its backlog as one. The majority of a batch's writers now decides. The simulator tests that rule; it has not run on separate machines.
+writer that has stalled counts its backlog as one. The majority of a batch's writers now decides. With that rule, [no batch passed a relay](time-budget.md#what-did-not-matter) at that load.

@@ -55,10 +55,13 @@ until the last of those 24 shards had answered, in ms, in two intervals of 4.5 s
 
 So a move removes a disturbed writer's delay, and otherwise changes nothing. **It cannot help a shard with two disturbed replicas**, since a commit needs two syncs.
 
+With the final estimator, the hosts withheld 0.03 cores from the mean writer and 0.15 from the mean follower. **Whole runs on quieter hosts
+[equalled release 3's](time-budget.md#after-the-change) within the noise**, with about ten more moves in 40 s.
+
 **The appender's move** was not measured by itself. A commit took 18 to 19 ms with the appender on a host that lost 1.7 cores, and about 13 in the next run, when it lost 1.1.
 
 **Aligned groups were not kept.** If all writers start their groups at the same times, a batch waits half an interval instead of nearly a whole one. By the cluster's time, the
-median fell from 96 to 86, and from 55.5 to 52.5, both within the noise; in the simulator from 24.5 to 23.5. That time differs by milliseconds between nodes. Wall clocks under NTP should gain
+median fell from 96 to 86, and from 55.5 to 52.5, both within the noise, and not at all on quieter hosts; in the simulator from 24.5 to 23.5. That time differs by milliseconds between nodes. Wall clocks under NTP should gain
 4 ms, but those of these machines were up to 90 ms apart, so I could not test that.
 
 ## Wrong guesses

@@ -102,7 +102,99 @@ One cluster switched among the variants every 3 s, three times each. The interva
 - **A wrong guess: the lookups' messages slow the writes.** Without lookups, a run had 95 / 270.
 - **A wrong guess: tokens load the appender.** Only 0.5% of the lookups waited for a coordinator, with 165 calls a second.
 
-## Questions after the change
+## After the change
 
-With [roles on the least disturbed machines](role-placement.md): how does 48 x 3 compare with release 3? What do a slow machine and a failed relay cost on a
+The questions, with [roles on the least disturbed machines](role-placement.md): how does 48 x 3 compare with release 3? What do a slow machine and a failed relay cost on a
 real network? Does peak season hold? And do 30 minutes with large merges, whose 68 GB fit on no single machine here, end with an exact count?
+
+The build is 8f1b084d, without the compiler's profile. These 144 machines were not selected, and there were twelve drivers. **Their hosts were quieter, and withheld 12 to 23 cores, so the two
+tables do not show the change's gain**; the comparison with release 3 does. No role moves in a cluster's first 30 s, so each run is 28 s after a warm-up of 34.
+
+| alternating runs | ack p50 | p90 | p99 | lookup p50 | p99 | cores | withheld |
+|---|---|---|---|---|---|---|---|
+| release 3 | 45, 55, 46, 50 | 84, 126, 88, 118 | 254, 244, 172, 256 | 4.2 to 4.4 | 35, 77, 24, 90 | 22.2 to 23.4 | 12, 22, 13, 23 |
+| new | 44, 52, 48, 43 | 76, 121, 91, 63 | 171, 434, 286, 172 | 4.3 to 4.6 | 40, 119, 56, 30 | 23.5 to 24.5 | 14, 19, 21, 16 |
+
+The first pair ran ten minutes before the others. The 434 is that of one stalled driver; the median driver had 183. Every answer and count was right.
+**The goal of half of release 3's p50 and p99 is missed: the two are equal within the noise.** The earlier loss is gone.
+
+The traced run had 40 / 251 for a write, which is 2.4 times the limit of 17, and 4.4 / 51 for a lookup, against 4.1. Beside that load, an echo from 48 machines took 10 to 29 / 65 to 172.
+
+| phase; 1,194 batches | half | 90% | last | last, slowest 1% of batches | duration: first 90% of shards | the last shard |
+|---|---|---|---|---|---|---|
+| upload | 1.4 | 1.4 | 1.4 | 29 | 2.8 | 2.8 |
+| parse | 2.8 | 2.8 | 2.8 | 30 | 1.4 | 1.4 |
+| to the writer, and in its socket | 5.0 | 6.0 | 8.2 | 93 | 1.7 | 7.6 |
+| until the next group | 10.0 | 13.8 | 16.1 | 100 | 4.5 | 7.5 |
+| encoding | 10.2 | 13.9 | 16.3 | 101 | 0.2 | 0.3 |
+| two replicas sync | 13.2 | 17.2 | 21.5 | 147 | 3.0 | 8.8 |
+| to the appender | 14.8 | 18.7 | 23.3 | 170 | 1.5 | 2.9 |
+| until the next append | 16.9 | 20.7 | 25.7 | 172 | 2.1 | 2.6 |
+| append | 22.0 | 25.6 | 30.7 | 179 | 5.0 | 5.0 |
+| back to the writer | 23.6 | 27.5 | 33.9 | 221 | 1.8 | 5.5 |
+| answer at the gateway | 25.9 | 29.7 | **36.3** | 264 | 3.4 | 4.9 |
+
+The long tail is now a fifth of a write. Up to the 90%, 6% is computing, 3% a replica's disk, 18% etcd, 25% waiting for the two intervals, and 47% transit. **The hosts withheld
+0.03 cores from the mean writer and 0.15 from the mean follower**; before the change, 0.31 and 0.29. The last shard's largest excess was the wait for its group in 30% of the
+batches, and the sync in 24%. Two writers were still last in 30%.
+
+### What stands in the way
+
+- **The p99: a stall of any of 48 writers.** A bare echo from 48 machines has a p99 of 65 to 172, and half of release 3's is about 125. A move takes seconds, so it helps
+  against a disturbed host and not against one stall. Only [writes without a writer](any-two-replicas.md) avoid those, and no design avoids a stalled gateway.
+- **The median: five round trips in series, and 10 ms of intervals.** Half of release 3's is 24, which is 1.4 times the limit. Shorter waits gave nothing, probably because more commits lengthen the other
+  phases. One cluster switched every 6 s; these are the median driver's medians:
+
+| variant | ack p50 in each interval |
+|---|---|
+| defaults | 38, 48, 43, 50 |
+| all writers start their groups at the same times | 42, 44, 43, 45 |
+| a group every 6 | 47, 37, 47, 48 |
+| both | 44, 50, 36, 48, 36 |
+| the same times, and three appends in flight, 2 apart | 43, 41, 48, 43 |
+
+## One slow or failed machine
+
+24 x 3 on the 72 quietest machines, under the standard load; one run of each fault, of 5 or 8 s. The drivers did not use the affected shards' nodes as gateways. Relays need a
+tick of 10 at this rate, and their counters confirm that each target was one. No request failed, and every count was exact. Intervals without a fault had a p99 of 70 to 247 and waits of up to 359, so
+these machines cannot show a p99 of 1.5 times the steady one. The bound of the longest wait is 500.
+
+| longest wait; p99 from 3 s on | killed | paused | cut off | a delay of 50 | 3% loss | 20 Mbit/s | 100 IOPS | a seventh of the time |
+|---|---|---|---|---|---|---|---|---|
+| relay | 182; 76 | 235; 150 | 304; 90 | 288; 137 | 170; 75 | 221 and 437; 103 | | |
+| writer | | | | 425; 142 | | **1,205**; 187 | 226; 115 | 291; 122 |
+
+- **The writer at 20 Mbit/s misses the bound.** Its queue filled before any verdict, and another replica took over after 0.9 s. Fifteen batches took over 500, some of them sent after
+  the takeover. Each gateway learns the new writer only from an answer, so I attribute those to a first attempt over the full link.
+- The target of the loss had given up its writer role ten seconds earlier; as a follower it cost 314.
+- Two runs with a tick of 5 were meant to test relays, but bypassed them. They had one wait of 506, between two faults.
+
+## More load
+
+Steps of 12 s, with the lookups scaled too. Every count was exact, and no request failed. The median driver's figures:
+
+| times the standard load | ack p50 / p99 | lookup p99 | |
+|---|---|---|---|
+| 2 | 130 / 366 | 54 | Relays carry it, and triple the median. |
+| 3 | 289 / 1,321 | 164 | 3,278 retries |
+| 4 | 1,655 / 9,157 | 524 | Not sustained: 1.6 million events/s of 2 |
+
+**The processors of the busiest and most disturbed machines are the limit.** At three times the load, the busiest event loops ran for 0.35 cores and waited 0.4 for a processor, beside a tunnel of 0.43 and 0.3 withheld.
+The tunnels took 45 cores in all, and the nodes 37. The appender's loop stayed at a third of a core. One or two drivers were starved too.
+
+### Peak season
+
+Twice the standard load and a backlog as large for 36 s, while the rack with the appender was down for 12. One run; 2.2 million lookups were checked, and the count of 82,296,000 was exact. No request failed.
+
+| | goal | measured |
+|---|---|---|
+| the backlog's share of its rate | 0.95 | **0.82** |
+| live ack p99 | 264, twice the standard load's | **13,700**; 716 before the failure |
+| lookup p99 | 25 | **268** |
+| longest wait | 500 | **19,700** |
+
+**Every goal is missed.** The load is already at these machines' limit. Without a rack, each commit needs both remaining replicas: three shards with a starved one took 200 for a sync and 260 to 380 for a commit.
+The gateways' [write limits](admission.md) then fell, and the cluster took 0.1 to 1.9 million events/s of 2, with 82,000 retries of live requests. It caught up 12 s after the rack's return.
+
+An earlier build, on noisier hosts, had a p99 of 7,900; I took its count before the backlog had ended, so that was not checked. **A wrong guess: the write limit is the cause.** With a fixed one of 32 MiB, that build had a p99 of 19,600,
+and 136 batches timed out.
