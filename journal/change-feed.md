@@ -104,3 +104,27 @@ The changes were not timed separately; the nodes' column is that of the digits. 
 and the transfer of a page still add up, and bound a consumer at about a million changes a second. A larger cluster needs partitions.
 
 A command that has caught up reads at most 40 pages a second, since it no longer waits for its own sync before it asks again.
+
+## On a quiet machine
+
+`change_feed.py` at commit 9466463e, on 32 cores, 15 s a run, in this order. The baseline has the probes' writes too. A consumer's run has one
+retraction for each 1,000 events. Times are p99 in ms, and cores are the cluster's.
+
+| cluster | run | lag | ack | lookup | cores |
+|---|---|---|---|---|---|
+| 4 x 3 | alone | | 31.2, 8.6, 9.7 | 4.22, 1.42, 1.52 | 1.5, 1.4, 1.4 |
+| | one consumer | 44, 45, 46 | 10.4, 8.4, 9.6 | 1.70, 1.49, 1.61 | 1.9, 1.6, 1.7 |
+| | one consumer from `oldest`: 14.6 and 13.8 times the live rate | | 10.0, 10.2 | 2.43, 2.53 | 1.7, 1.8 |
+| | one mirror | 80, 78 | 12.2, 10.1 | 1.81, 1.63 | 1.6, 1.6 |
+| | one mirror, while a writer and the appender of each cluster, and the mirror, are killed | 75 | 11.0 | 1.71 | 1.6 |
+| 48 x 3 | alone | | 71.7, 51.7 | 3.81, 2.88 | 13.5, 14.1 |
+| | 12 consumers | 70, 67 | 46.1, 72.7 | 4.48, 7.23 | 15.1, 15.8 |
+| | 12 consumers from `oldest`: 5.6 times the live rate | | 393 | 73.7 | 15.9 |
+
+Each mirror's export equalled its source's, and a mirror caught up at 242,000 and 282,000 events a second. It did not run at 48 x 3.
+
+At four shards the first baseline is an outlier. In the other two pairs the ack p99 did not rise, and the lookup p99 rose by 5 and 6%. At 48 shards the host
+withheld 0.2 to 1.0 cores on average, most in the last run, and the ack p99 varies more than any effect. The lookup p99 rose by 18 and 151%, against a goal of 10.
+
+The catch-up at 48 shards misses its goal, and delays writes. At the profile's 1.6 to 2 µs a change, five million changes a second need 8 to 10 cores and
+2 GB/s of loopback beside the load, and the rendering runs on the threads that parse batches, at their priority. That is my guess at the cause; this run was not profiled.

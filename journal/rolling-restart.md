@@ -21,3 +21,16 @@ restart command itself could fence that.
 **Resuming.** `ssh HOST systemctl restart` is the same text for an upgrade and for its rollback, so the list of finished
 processes is valid only if the next restarted process registers with the recorded release. Otherwise it is dropped. Two
 builds with one version string are not distinguished; `local upgrade` compares the executable files instead.
+
+**At full size.** `benchmarks/cluster/upgrade_roll.py` at commit 9466463e: 48 x 3 on one machine of 32 cores, 500,000 events and 30,000 lookups a
+second, the default batch of nine, and a replica that seeds throughout. One run; each roll took 79 s, of which the load covered 73. No request
+failed and no lookup was wrong. The export was not compared. Acknowledgements, in ms:
+
+| phase | p99 | worst 10 s p99 | longest wait |
+|---|---|---|---|
+| steady, release 3 | 74 | 94 | 126 |
+| upgrade | 219 | **324** | **435** |
+| rollback | 114 | 156 | 231 |
+
+The goals are twice the steady p99, and 250. The upgrade misses both. Its peaks are in the node batches, and are highest in the first ones, which stop
+release 3's writers on a machine that all nodes share. It was not run on separate machines.
