@@ -124,3 +124,4 @@ waybill_add_mutation(no_read_reorders part erasure_set.cpp
 waybill_add_mutation(no_segment_discard repair erasure_purge.cpp "store.DiscardUsedSegments();" "")
 waybill_add_mutation(skipped_feed_version replica change_service.cpp
   "position.version().commit_version() + 1" "position.version().commit_version() + 2")
+waybill_add_mutation(no_loss_check replica write/writer.cpp "manifest.GetLosses().empty()" "true")

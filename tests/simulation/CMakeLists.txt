@@ -81,6 +81,10 @@ waybill_add_mutation_test(recreated_download "backup" mutation_no_publish_lock)
 # About one seed in 200 detects it, and the test ends at the first.
 set(seed_arguments --seed 1 --seeds 5000)
 waybill_add_mutation_test(no_segment_path_check "durability")
+# In about one seed of 2,000, a resend overlaps the accepted loss of its event.
+set(seed_arguments --seed 201177 --seeds 1)
+add_test(NAME simulator_resend_beside_an_accepted_loss COMMAND waybill_simulator ${seed_arguments})
+waybill_add_mutation_test(no_loss_check "acknowledgement")
 
 # Passes only if the mutation makes one of the tests in recovery_tests/<file_name>.cpp that match
 # filter print pattern.

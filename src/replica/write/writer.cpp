@@ -45,6 +45,18 @@ Status CheckNoRowInLostPart(const ShardState& state, const RowBatch& batch) {
   return OkStatus();
 }
 
+// A duplicate that was found at checked_version may have been in a part whose loss has been
+// accepted since. No replica then lacks a listed part, so each would count as a holder.
+Status CheckNoLossSince(const ShardState& state, LogIndex checked_version) {
+  const Manifest& manifest = state.GetManifest();
+  if (manifest.GetLosses().empty() || checked_version >= manifest.GetFeedStartVersion()) {
+    return OkStatus();
+  }
+  return MakeError(StatusCode::kUnavailable,
+                   "shard {} may have lost a part since the duplicate check at version {:#x}",
+                   state.GetShardId(), checked_version);
+}
+
 }  // namespace
 
 Writer::Writer(NodeContext& context, ShardState& state, CoordinatorSession& session,
@@ -164,6 +176,7 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
   if (!request.segments().empty()) CO_RETURN_IF_ERROR(CheckNoRowInLostPart(state_, *batch));
   const size_t segment_count = batch->GetSegments().size();
   LogIndex checked_version = 0;
+  LogIndex first_checked_version = 0;
   std::optional<TimePoint> deadline;
   AdmissionQueue::Ticket ticket;
   StatusOr<GroupCommitter::InsertedCounts> inserted_counts = MakeWouldBlockError();
@@ -172,6 +185,7 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
                                                        caller.GetDeadline());
     // The rows of a repeated check may be in a part that has lost.
     CO_RETURN_IF_ERROR(deadline ? WithOutcome(status, WriteOutcome::kUnknown) : status);
+    if (first_checked_version == 0) first_checked_version = checked_version;
     if (!deadline && !batch->GetRows().empty()) {
       CO_ASSIGN_OR_RETURN(ticket, co_await queue_.Acquire(admission));
       if (caller.IsExpired(context_.GetTime())) {
@@ -193,6 +207,7 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
   // Erased rows need no holder, but a shard without a quorum acknowledges nothing.
   if (!has_committed || !batch->GetStoredHashRange().IsEmpty()) {
     CO_ASSIGN_OR_RETURN(receipts, co_await ConfirmDuplicates(*batch, checked_version));
+    CO_RETURN_IF_ERROR(CheckNoLossSince(state_, first_checked_version));
   }
   // The reply to a commit brings the cutoff. Without one, only a recent sync does.
   if (!has_committed && state_.GetCurrentTime() < arrival_time - kMaxCutoffAge) {
@@ -324,7 +339,7 @@ Task<Status> Writer::WaitUntilRowsHeld(proto::ConfirmRowsRequest request) {
                state_.HoldsRows({0, request.version()}, FromProto(request.hash_range()),
                                 FromProto(request.time_range()), excluded_parts);
       });
-  if (is_held) co_return OkStatus();
+  if (is_held) co_return CheckNoLossSince(state_, request.version());
   co_return MakeError(StatusCode::kUnavailable, "a part of version {:#x} is missing",
                       request.version());
 }
