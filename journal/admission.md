@@ -194,3 +194,119 @@ The floods above last 12 s. With 2,000 clients of `waybill bench` for 36 s on tw
 events a second before, 174,000 in the flood's last third, and 105,000 with 12 clients afterwards. It fell to 10,000 in the sixth second, and it had already
 fallen from 360,000 to 146,000 within the 12 s before the flood. One shard's nodes quarantined seven to nine parts each. **This is open.** The fall before
 the flood suggests the merges' backlog or the duplicate check beside it, and not the admission; neither has been traced.
+
+## Third design
+
+Figures marked "quiet" are from an otherwise idle machine, where five pinned clusters shared the disk. The others are single runs on a busy one, with
+the data in tmpfs and the cluster at a raised priority. All clusters are 2 x 3 on two CPUs, and the new code has no profile-guided optimization.
+
+### Where the time goes
+
+Under a flood of 512 batches in flight, with refusals delayed by at most 60 ms, the limits of all six gateways fell to 6 to 8 batches together, and the rate to
+22,000 to 55,000 events/s. A client with 16 in flight made 230,000. So quick refusals did not cost the goodput by themselves. They raised the latency above the target,
+the limit fell to one batch, and the fixed cost of tiny commits then filled the CPUs. A refusal took about 180 us there. Half of that is the discarded body, and a quarter the close.
+
+### The limit
+
+| change | replaces | gain by itself |
+|---|---|---|
+| Below 1.5 MiB, the target is 100 ms x 1.5 MiB / limit | The additive term that equalized gateways | Not separated from the next row. Together: 21 to 35 batches in flight, and 236,000 events/s against the control's 224,000. |
+| The 100 ms apply only while batches wait for the limit; otherwise 750 ms | The 2 s without a reaction | In the model, 8 s at 200 ms delay no batch (`LongSlowdownMakesNoBatchWaitForAdmission`). A flood is limited from its first round trip. |
+| A flow may have twice the limit waiting | | Batches refused only after 1 s in the queue: 2, against 89 and 445 with a margin of four in Little's law. |
+
+With 2 MiB instead of 1.5, the model's light producer had a p99 of 266 ms instead of 191. The cost of the second row: a flood that is spread so thinly that no
+gateway reaches 4 MiB is limited only at 750 ms.
+
+Rejected on paper: a fixed limit, which cannot serve both a starved cluster and one gateway that takes all writes; a limit that is only a function of the latency,
+which caps a gateway at 5 batches a second when a commit takes 400 ms; and taking the base latency whenever the limit is at its floor, which lets gateways raise each other's targets.
+
+### Refusals
+
+Each refusal now gets its own time to return. The first 4 s until then are the advice in the response, and only the rest delays it. So clients that follow the advice are refused at once.
+`waybill bench --clients 1000` follows it, but starts a new batch when one fails:
+
+| interval between two return times | refusal p99, ms | cause of the slow ones |
+|---|---|---|
+| no advice (before) | 1,098; quiet: 1,098 | all are delayed |
+| 2 ms, or half the loop's delay; advice up to 1 s | 1,098 to 1,147 | the writers' loops are late, so their nodes pace slower than clients arrive |
+| the same, up to 4 s | 1,081 to 1,147 | the same |
+| from the gateway's own limit | 83, 328, 877, 1,032; quiet: 80, 1,016 | clients accumulate at the gateway with the lowest limit |
+| from the target, equal on all gateways: 2.6 ms | 83, 68, 87 | |
+| **the same: 5.2 ms** | 1,081, 67, 72 | in the first run two nodes gave up their roles |
+
+The test remains an expected failure, since a sudden fall of the rate still makes queued batches time out.
+
+**Clients that ignore the advice miss the p99 of 100 ms.** 512 of them, which retry after 50 ms, need about 2,500 refusals a second for that: 12% of two CPUs at 100 us each, and 22% at 180.
+At about 2,000 a second the goodput was 237,000 against the control's 301,000, and at 2,800 it was 170,000 against 224,000. Closing without reading the body would halve the cost, but a client that is
+still sending would then see a reset instead of the 429. So the goodput has priority.
+
+### Results
+
+Quiet, with 15 s of a flood that ignores the advice. The versions ran at the same time, three times, on a host that was slower than the earlier ones.
+
+| | release 3 | second design | commit 096e4917 and later |
+|---|---|---|---|
+| thousand events/s, of the control's | 55 of 101; 68 of 163; 53 of 163 | 153; 188; 175 | 169 of 167; 165 of 177; **185 of 210** |
+| a light producer's ack p50, ms | 2,413 to 2,661 | 222; 144; 185 | 141; 152; 166 |
+| its longest wait, ms | 13,507 to 14,945 | 2,054; 432; 1,103 | **356; 397; 1,175** |
+| a refusal's p50, ms | 15 to 33 | 891 to 978 | **636 to 705** |
+
+One earlier run on a faster host gave 278 of 290, 113 and 245 ms, against 270, 141 and 383 ms. With a quarter of three CPUs, one run gave 36,700 events and 2,449 lookups a second, against the control's
+31,700 and 2,491, and the second design's 43,900 and 1,638. So **the light producer's 250 ms are still missed**. It shares the flood's commits, and the control's own light producer waited up to 216 to 240 ms.
+
+### Lookups
+
+The switches are in c2ce8986, which the next commit reverts. 100,000 lookups a second are offered, and the ack p50 is 6 ms without them.
+
+| lookups for each poll | thousand lookups/s, in each second | ack p50, ms |
+|---|---|---|
+| **8** | 23 to 40 | 30 |
+| 8, then `sched_yield` | 15 to 29 | 21 |
+| 4, then `sched_yield` | 17 to 25 | 15 |
+| 2, then `sched_yield` | 11 to 19 | 12 |
+| 2, without it | 12 to 20 | 33 |
+| 8, and none while the node has a commit in flight (a noisier period: 43 ms without it) | 15 to 22 | 37 |
+| the same, with `sched_yield` | 11 to 18 | 25 to 33 |
+
+Only short turns on the CPU reach twice the latency, and they halve the lookups. So the cause is the kernel's round of time slices among six busy loops: it cannot know which of them has a commit's
+message. A node that pauses its own lookups does not stop the other five. The remedy is a separate low-priority thread for lookups, which the single owner of a node's state rules out. **This stays a miss.**
+A wrong guess was that each process has its own scheduler autogroup; a local cluster shares one.
+
+The pause after a long iteration is gone. With a quarter of three CPUs it gave 24,600 events and 1,005 lookups a second, against 23,900 and 1,456 without it.
+**That one run was too little evidence.** Quiet, under a flood of lookups, the pause by itself gave an ack p50 of 38 and 46 ms, against 59 and 48 without it. In four runs each, the second design had 35 to 42 ms
+and 22,000 to 25,000 lookups a second, and this one has 50 to 57 ms and 19,000 to 21,000.
+
+### Handshakes
+
+480 connections that only repeat a TLS handshake, beside the standard writes on open connections; and a health check on a new connection, beside a client that opens 2,000 on a saturated cluster:
+
+| handshakes of clients | one-second ack p99, ms | the health check's longest, s |
+|---|---|---|
+| **no limit** (8 threads for the first column, 16 for the second) | 240 to 500, at half the rate | 0.15 to 0.19 |
+| 16 threads at nice 10 | 210 to 2,300 | |
+| one at nice 10 | 12 to 17 | |
+| two at nice 10 (commit 19946945, reverted) | | 3.2 to 3.9 |
+| two at nice 10, newest first | 9 to 27 | 10 |
+| two at the normal priority | 84 to 171, newest first | 1.4 to 3.7 |
+
+A limit protects the commits, but a client whose requests wait opens more connections, and the health check waits behind those. An independent model tester found that. Newest first buries the second step of
+a handshake under new first ones. Nothing before the handshake tells a health check from a flood on the same address, so **this is open**.
+
+### Size, counted again
+
+The method is the earlier one, with the functions now listed. Release 3's are its window checks and refusal parsers in the router (148 lines), the sample parse (17), the writer's capacity (42) and the retry
+delay (25). Today's are the session's and parser's (74), the RPC server's (11), the router's (15), the writer's (29) and the listener's (14). Those figures are counted by hand, to about 10 lines.
+
+| whole files, in lines | release 3 | second design | now |
+|---|---|---|---|
+| windows, pacers, limits and queues | 263 | 604 | 490 |
+| thread pool, lanes and read priority | 412 | 390 | 307 |
+| duplicate check | 254 | 248 | 274 |
+| the pacing of accepts | | | 65 |
+| functions elsewhere | 232 | 135 | 143 |
+| **in all** | **1,161** | **1,377** | **1,279** |
+| constants | 47 | 30 | 27 |
+
+**The goal is still missed, by about 120 lines and four constants.** The first attempt removed the limit's transient state, the lookups' pause, two of the three classes of a connection, and the table of thread
+counts: 197 lines. The combined duplicate check and the pacing of accepts, which each fix a collapse, added 91 lines and three constants. The second attempt was to delete whole mechanisms, and each has a measured
+gain or a test of its own: the read priority (an ack p99 of 201 ms against 19 s, `cold-lookups.md`), the bypass for light flows, the detection of idle connections, and the measurement of the base latency. The pause seemed to have none.

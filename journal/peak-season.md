@@ -103,3 +103,33 @@ At 48 x 3 under the standard load, one quiet run each, the longest waits in ms w
 At the peak, a kill took 221 to 303 ms in eleven runs of all variants, against 272 in release 3's one. etcd's election, at 100 to 200 ms, explains that spread, so the
 268 against 217 ms of `rack-restart.md` is no established regression. In the simulator, with relays, a
 rolling restart and a split stay within 250 ms (`RelayTest`, `DisruptionTest`).
+
+## Index builds and the rolling upgrade
+
+The 2 s above are replaced by a rule without a timer ([admission](admission.md#third-design)).
+
+**`index add`.** A profile at 48 x 3, in tmpfs on a busy machine and with the builds already paced, had no idle CPU for 2 s after the command. The builds took 39% of the samples, and half of that was the zeroing of
+new huge pages, as 144 heaps grew at once. The slowest commit spent 146 ms in its syncs and 72 at the coordinator, although neither waited for a disk. The longest wait was 348 ms, in the second with the most system time.
+So a node now starts a new index 59 ms after the previous one. **That is not enough.** Three runs on quiet machines indexed `event_id`, whose values are all distinct:
+
+| run | longest wait, ms | slowest commit in the three worst seconds, ms | CPU time there |
+|---|---|---|---|
+| 52 s of data | 67 | | |
+| 87 s of data; the host took a core | 4,325 | 493 | 6 to 12% idle, 22 to 25% at a low priority, 24 to 35% system |
+| 52 s of data, in tmpfs | 3,441 | 377 | 1% idle, 13% at a low priority, 36% system |
+
+In the last two the waits grew for about ten seconds, as more nodes started: the builds outlast the spacing, and together saturate the machine. The pacer's floor of 16 MiB/s for each node does not yield.
+Most of each wait was outside the commits, at the gateways or in the driver, and was not traced. A lower `min_transfer_rate` is untested.
+
+**The roll from release 3**, with nine nodes in a batch, waited up to 438 ms on that machine (one run). The four worst seconds are the first ones with full batches. In the three traced ones, 29 to 69 commits
+were slow, far more than a batch has shards. The slowest took one attempt and about 200 ms, mostly in the syncs or behind the previous commit, while a fifth of the CPU time was idle.
+At a light load a starting node uses at most 90 ms of CPU time, so my guess of a CPU burst was wrong. Release 3's segments lack the mark of the last write, so the first start after it rewrites them all, up to 12 MiB for each node
+and on the disk that all nodes share.
+
+| attempt, one run each | longest wait, ms |
+|---|---|
+| unchanged | 438; 435 with another driver |
+| in tmpfs | 383 |
+| three nodes in a batch; the host took a core | 979, in a roll twice as long |
+
+So the rewrite is not the main cause either, and **the cause is not established**. The waits were lower in the second half of each roll, when fewer nodes ran release 3.
