@@ -23,11 +23,20 @@ class LoopAdmission {
   const AdmissionQueue& GetQueue() const { return queue_; }
 
  private:
+  // A loop that always has a lookup to start never blocks. After a long iteration it therefore
+  // pauses, for the other threads and processes on a commit's path.
   bool HoldTicket(AdmissionQueue::Ticket ticket) {
     if (!ticket) return false;
-    if (tickets_.empty())
-      timer_ = clock_.StartTimer(clock_.GetTime(), [this] { tickets_.clear(); });
     tickets_.push_back(std::move(ticket));
+    if (tickets_.size() > 1) return true;
+    const TimePoint start_time = clock_.GetTime();
+    timer_ = clock_.StartTimer(start_time, [this, start_time] {
+      const TimePoint now = clock_.GetTime();
+      const auto pause =
+          std::min<Duration>(2 * (now - start_time - Clock::kStarvationDelay), 100ms);
+      if (pause <= 0s || queue_.GetWaiterCount() == 0) return tickets_.clear();
+      timer_ = clock_.StartTimer(now + pause, [this] { tickets_.clear(); });
+    });
     return true;
   }
 
