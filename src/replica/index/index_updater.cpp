@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "common/log.h"
+#include "manifest/settings.h"
 #include "runtime/backoff.h"
 #include "storage/layout.h"
 
@@ -22,16 +23,26 @@ constexpr int kStartsPerDelay = 256;
 constexpr int kDelaysPerCleanup = 4;
 constexpr int kDelaysPerRetry = 40;
 
+// A max_transfer_rate below the default floor is meant for copies. The charge shrinks with it, so
+// that one step of a build does not delay them for seconds.
+Task<> PaceBuild(NodeContext& context, uint64_t cost) {
+  const uint64_t default_min_rate = Settings().min_transfer_bytes_per_second;
+  const uint64_t max_rate =
+      FromProto(context.topology->GetMessage().settings()).max_transfer_bytes_per_second;
+  return context.transfers->GetPacer().WaitForBytes(cost * std::min(max_rate, default_min_rate) /
+                                                    default_min_rate);
+}
+
 }  // namespace
 
 IndexUpdater::IndexUpdater(NodeContext& context, const std::string& name,
                            std::shared_ptr<const IndexKind> kind, IndexSchedule schedule)
     : context_(context),
       schedule_(schedule),
-      index_(IndexFiles(
-          context.runtime, context.store.GetDiskSpace(), context.directory_guard,
-          JoinPath(JoinPath(context.data_directory, kIndexesDirectoryName), name), std::move(kind),
-          [&context](uint64_t cost) { return context.transfers->GetPacer().WaitForBytes(cost); })) {
+      index_(IndexFiles(context.runtime, context.store.GetDiskSpace(), context.directory_guard,
+                        JoinPath(JoinPath(context.data_directory, kIndexesDirectoryName), name),
+                        std::move(kind),
+                        [&context](uint64_t cost) { return PaceBuild(context, cost); })) {
   tasks_.Spawn(RunUpdates());
 }
 
