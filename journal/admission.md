@@ -181,7 +181,7 @@ writer and the HTTP and RPC servers. Constants are the named numbers and the row
 and a ticket became a `unique_ptr`. What remains above release 3 is what it lacked: fairness between producers, the bypass for
 light ones, lookup admission and the paused body. The write path's nested timeouts remain too, capped by the caller's deadline.
 
-## Open: a long flood
+## A long flood, on a busy machine
 
 `waybill bench` against 2 x 3 on two CPUs of a busy machine: 12 clients, 2,000 for 36 s, and 12 again. Two runs made 124,000 and
 140,000 events/s, then 69,000 and 67,000, and then 45,000 and 40,000. Two more, at a load average near 300, reached zero. The idle
@@ -192,7 +192,7 @@ which starve at their low priority. The same run with 12 clients throughout woul
 
 The floods above last 12 s. With 2,000 clients of `waybill bench` for 36 s on two CPUs of a quiet machine (commit 8b5e1c2a, one run), the rate was 289,000
 events a second before, 174,000 in the flood's last third, and 105,000 with 12 clients afterwards. It fell to 10,000 in the sixth second, and it had already
-fallen from 360,000 to 146,000 within the 12 s before the flood. One shard's nodes quarantined seven to nine parts each. **This is open.** The fall before
+fallen from 360,000 to 146,000 within the 12 s before the flood. One shard's nodes quarantined seven to nine parts each. [The cause](long-flood.md) was found later. The fall before
 the flood suggests the merges' backlog or the duplicate check beside it, and not the admission; neither has been traced.
 
 ## Third design
@@ -274,7 +274,7 @@ A wrong guess was that each process has its own scheduler autogroup; a local clu
 
 The pause after a long iteration is gone. With a quarter of three CPUs it gave 24,600 events and 1,005 lookups a second, against 23,900 and 1,456 without it.
 **That one run was too little evidence.** Quiet, under a flood of lookups, the pause by itself gave an ack p50 of 38 and 46 ms, against 59 and 48 without it. In four runs each, the second design had 35 to 42 ms
-and 22,000 to 25,000 lookups a second, and this one has 50 to 57 ms and 19,000 to 21,000.
+and 22,000 to 25,000 lookups a second, and this one has 50 to 57 ms and 19,000 to 21,000. **So the pause is restored**; the figures here, and the count of lines below, are without it.
 
 ### Handshakes
 

@@ -102,4 +102,14 @@ alone. Accesses from OpenSSL are therefore ignored; those of Waybill's own code 
 With 20 workers, one run passed these tests, and the next two, on a host that withheld up to a fifth of the CPU time, reached a load average of 300
 with a saturated disk. The load balancers' restarts then timed out, a cancellation came after its operation had ended, and the cluster with ASan fell to
 a twentieth of its offered rate and stayed there. All passed when six ran at a time. The gate now has 12 workers, and no test changed. That
-the cluster with ASan did not recover is probably [the open collapse](admission.md#a-long-flood), which fewer workers do not fix.
+the cluster with ASan did not recover is probably [the repeated merges](long-flood.md). The late cancellation was
+the harness's fault: it expected a 400 for a finished operation, which has always been a 200 with the final state. It now reads that state.
+
+## Three smaller savings
+
+- The scripted simulator tests share one precompiled header, and their mutations link the same objects instead of compiling 15 again.
+- The simulator links tcmalloc: eight seeds took 7.9 and 8.1 CPU seconds instead of 9.1 and 9.4.
+- The conda packages are installed beside Debian's.
+
+Only the second was timed by itself. `-O0` would halve the compile time of a large sanitized unit test (7 to 9 s against 15 to 18), but the linker would then
+give the libraries unoptimized inline functions, so it was not tried further. Without the fuzzer's instrumentation, or at `-O1`, nine sampled files compiled as slowly.

@@ -40,7 +40,7 @@ No run lost or doubled an event, or gave a wrong answer or count.
   after a possible timeout, and passed ten times of ten. No leak was found.
 - **strace can deadlock when it detaches** from a launcher that is starting etcd. A test hung for eleven minutes; the harness now kills it.
 - **Three seeds' failures were gaps in the checker:** a 410 for a cursor within reordered ties, `--allow-absent` for a holder that the phase had damaged, and a
-  reinserted row's log index after the finalize. Each allowance is limited to its cause.
+  reinserted row's log index after the finalize. Each allowance is limited to its cause, and another model has read them.
 - Two separate clusters once had writes of 4 to 5.5 s within the same seven seconds. So the host can stall that long, which may also explain earlier waits.
 - An expected-failure test for the latency beside a resent backlog was dropped: eight clients on two CPUs raised the median only 1.4 times, in three runs.
 
@@ -73,11 +73,11 @@ These ran on the code before the [fix of seed 201177](bugs/duplicate-in-an-accep
 |---|---|---|
 | 201177 | A resend was acknowledged as a duplicate of an event whose loss had just been accepted. | Fixed |
 | 200781 | `recover` reports an old damaged quarantine entry. | A known issue, with a test |
-| 203225 | A seeding replica made no progress for 60 s at a transfer rate of 4 KiB/s. | Probably the index builds, whose steps charge 512 KiB to the transfer pacer |
-| 203366 | After a restart, a node keeps the file of an uncommitted part that it had quarantined. | Not diagnosed |
-| 202527 | The run exceeded the simulator's limit of CPU time. | Not diagnosed |
+| 203225 | A seeding replica made no progress for 60 s at a transfer rate of 4 KiB/s. | Fixed: each step of an index build charged 512 KiB to the transfer pacer. |
+| 203366 | After a restart, a node keeps the file of an uncommitted part that it had quarantined. | A known issue, with a test; not diagnosed |
+| 202527 | The run exceeded the simulator's limit of CPU time. | With the later fixes it passes in 160 s. Over 70% of a profile was the checker, which lists all events for each page of an export. |
 
 **Healing at a low `max_transfer_rate` had become slower.** With 190 MB at 2 MiB/s, the script took 70 s before index builds shared the pacer, and 145 s
-just after that change, one run each. With the later changes it exceeded its timeout of 150 s twice.
+just after that change, one run each. With the later changes it exceeded its timeout of 150 s twice. With the charge scaled to the rate, it took 106 s.
 
 The 1,500 earlier seeds had found none of the five, and the gate's 1,000 do not either.
