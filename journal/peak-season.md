@@ -90,6 +90,26 @@ The roll's worst second follows the start of a batch of nine nodes. The index st
 The standard load's p99 at 24 x 3 is above release 3's in all three runs, which is untraced. At the peak the machine is close to saturation, so a p99 within
 twice the standard load's needs fewer cores for the same load.
 
+## On cold data
+
+One run at each size, with an independent driver. Each shard had 100 days of old events, 66 MB at 24 x 3 and 130 MB at 12 x 3. Their files and the directories were evicted twice a
+second, and each node had 3,000 read IOPS. Beside the peak and the rack's failure there were 625 lookups a second of old shipments, a feed consumer, a
+seeding replica, and a retention of 100 days that was cut to 90. **Other work held the load average near 100, so the times are upper bounds.**
+
+| | 12 x 3, 45 s | 24 x 3, 30 s |
+|---|---|---|
+| wrong answers; failed requests of the driver | 0; 0 | 0; 0 |
+| events in the feed, all distinct and as many as were acknowledged | 18,721,000 | 25,021,000 |
+| the final count, as expected; expired events found | 54,557,000; 0 | 63,632,000; 0 |
+| old lookups answered; refused or late, without a retry | 27,998; 123 | 18,530; 44 |
+| the seed | done before the return | ran through the outage, then done |
+| backlog's share of its rate | 1.0 | 0.98 |
+| ack p99 at the standard load and at the peak; longest wait, ms | 38; 483; 737 | 130; 680; 1,063 |
+| lookup p99 at the peak, ms | 647 | 7,242 |
+
+So the answers hold, and the latency targets were missed. At both sizes the longest wait came before the rack's failure. The runs cannot tell the cold
+disk from the other work, and were not repeated on a quiet machine.
+
 ## Before the change
 
 At 48 x 3 under the standard load, one quiet run each, the longest waits in ms were:
