@@ -232,15 +232,8 @@ TEST_P(IndexTest, HidesNoEventThroughSeeding) {
 
 TEST_P(IndexTest, HidesNoEventThroughExpiry) {
   AllowExpiry(kSimulatedEpochUs - 4 * kMicrosecondsPerDay);
-  const auto set_duration = [this] {
-    return world_.RunTask(RetentionClient(world_, cluster_).SetDuration(4 * 24h + 12h));
-  };
-  Status status = set_duration();
-  // The damage crashes nodes. While too many are down, the answer asks for a repetition.
-  for (int count = 0; count < 3 && absl::IsResourceExhausted(status); ++count) {
-    status = set_duration();
-  }
-  ASSERT_EQ(status, OkStatus());
+  ASSERT_EQ(world_.RunTask(RetentionClient(world_, cluster_).SetDuration(4 * 24h + 12h)),
+            OkStatus());
   ExpectRebuiltIndexes();
   EXPECT_GT(world_.RunTask(FetchStatus()).cutoff_us(), kSimulatedEpochUs - 5 * kMicrosecondsPerDay);
 }
