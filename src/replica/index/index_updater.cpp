@@ -19,7 +19,7 @@ constexpr uint64_t kMaxBatchBufferBytes = 16 * kMiB;
 constexpr size_t kMaxBatchPartCount = 1024;
 // In units of IndexOptions::idle_delay.
 constexpr int kPollsPerDelay = 8;
-constexpr int kStartsPerDelay = 32;
+constexpr int kStartsPerDelay = 256;
 constexpr int kDelaysPerCleanup = 4;
 constexpr int kDelaysPerRetry = 40;
 
