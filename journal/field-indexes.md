@@ -74,3 +74,53 @@ During a build, a run is merged once the later ones have cost eight times its si
 then rewritten 2.6 instead of 6.5 times, and 27,000 batches 7 instead of 22 times. The pace of a merge now follows its postings:
 by bytes, those of a field were charged eight times as much as the directory's. A shipment's adjacent rows with equal extra
 fields are parsed once. These three were not timed by themselves.
+
+### Measured
+
+Three clusters of one shard got the same 7.5 million events at the same time, in three rounds of 80 s. Shipments had 25 events and lived for
+seconds, as in the standard load. The cells are the CPU time of all three nodes for an event, in microseconds, from `schedstat`.
+
+| index | first round | second | third | bytes for an event |
+|---|---|---|---|---|
+| none | 5.82 | 6.53 | 6.96 | 26.4 in parts |
+| `order_number` | +0.09 | +0.14 | +0.88 | 0.71, or 2.7% |
+| `event_id` | +1.8 | +3.5 | +7.2 | 16.6 |
+
+At 48 x 3 the standard load takes about 26 us for an event. So **an order number costs 0.3 to 3.4% of the cores**, and 5.7% of the nodes' time on this
+shard without lookups. The third round's rise is unexplained: a repetition with logging showed no part that was indexed twice.
+
+**A value that is new in nearly every row misses the tenth**, with 7 to 28% and rising. So does an order number whose shipment has an event only every few
+hours. The cause is the merges of runs: by a profile they take about 90 ns for a posting, so 17 rewrites on three nodes are 4.6 us. The runs in
+memory cut the rewrites by 2.3, and the buckets below make the first sort cheaper, but no function has over a tenth of the profile. What remains is
+the limit of three reads, which allows only three runs on the disk.
+
+An index also gets no new run during a merge. At 2.5 TB the largest takes at least 11 minutes, by calculation, and a query then scans up to 7 million rows.
+
+## Pacing a build
+
+`index add` stalled writes for 958 ms at 48 x 3. Each index had a fixed rate of 128 MiB/s, whatever the node's latencies. Worse, the first step of a field's
+build scanned, sorted and wrote its whole batch, millions of rows, on all nodes at once. The thread's low priority counts only within its process if
+each has a session of its own. The scan also read through the page cache, and so evicted what lookups need.
+
+- A step now takes about 2 ms. The scan stops after any block, and fills 256 buckets of keys, which are sorted one at a time.
+- All builds share the [transfers' pacer](seeding.md), so they start at 16 MiB/s, yield to lookups and syncs, and reach 400 MiB/s on an idle node.
+  The directory of 20 GB took 200 s instead of 273. The price is that they compete with copies.
+- The scan bypasses the page cache.
+
+The CPU time stayed the same, 18 against 17 s for both indexes of 29 million events. A first letter now ends the search for a localized number,
+which had been 9% of that profile. These changes were not timed apart.
+
+**That did not remove the stall at 48 x 3.** The longest wait after adding an index on `event_id`, on one quiet machine:
+
+| the nodes' first builds start | longest wait, ms |
+|---|---|
+| at once, before these changes | 958 |
+| over 8 s, as now | 67; 4,325 and 3,441 |
+| over 68 s; one run, of the first 45 s | 141, against 75 before the index |
+
+The two bad runs followed an upgrade under load, and the machine had 6 to 12% of idle time. By estimate the 144 builds need 100 core-seconds, and even the
+pacer's floor gives each a quarter of a core. The last row is the commit "Spread the first builds of an index over eight times as long", without an upgrade.
+It was reverted, because it came too late to be tested: it shifts every simulator seed, and one test then needed a retry. It is the first thing to try again.
+
+Sharing the pacer also slowed throttled copies, as an independent model tester found: a step's 512 KiB are 128 s at 4 KiB/s. Below a `max_transfer_rate` of
+16 MiB/s the charge now shrinks in proportion. A heal of 190 MB at 2 MiB/s then ended after 106 s, instead of over 150. With the fixed rate it had taken 70.

@@ -37,4 +37,5 @@ A day that is not cached is bound by the disk: it reads whole blocks, 22 GB for 
 attempt at the page cache before each and a read for each block list, 3,000 IOPS would not suffice. After its first miss, a scan now
 stays past the cache, and reads a section together with its block list. On [the large replica](large-replica.md), extrapolated to a
 full day, that takes 42,000 reads and 12 to 15 s at 3,000 IOPS, and 10 to 13 s without the limit, in nine queries each. The old code
-was not measured at that size. A scan below 1 GiB, which reads through the cache, takes 320,000 to 340,000 reads for as many rows.
+was not measured at that size. A later quiet run took 14, 14 and 14 s at 3,000 IOPS, and 10 s without the limit. On 1.4 GB and a busy machine,
+in turns, release 3 took 26 to 55 s for each of its three rounds, and this code 4 to 53 s for its one. A scan below 1 GiB, which reads through the cache, takes 320,000 to 340,000 reads for as many rows.

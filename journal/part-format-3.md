@@ -34,6 +34,7 @@ the second takes. Real feeds may lag more, and a full-size day was not measured.
 
 At the event rate and with the 2,083 live shipments of one of 48 shards, format 3 takes 22.57 bytes and format 2 takes 22.95. The
 shipment directory adds about 0.2 by calculation, since such a shipment is in one part. It adds 0.5 to 1.0 if shipments live a week.
+A later run of `part_lifecycle` gave 22.92, and a cluster's directory of such shipments 0.27, so 23.2 in all.
 The last two rows above are then over 26, and nothing was tried for that.
 
 ## The CPU time of encoding

@@ -130,6 +130,28 @@ Three runs of the default shape on the idle machine met every limit:
 | 434 | 0.999 | 62 | 1.54 / 2.74 | 2.92 |
 | 410 | 0.999 | 52 | 1.61 / 2.89 | 3.01 |
 
+## An increment that follows the congestion
+
+With 625 old lookups a second and a limit of 2,100 IOPS, 42% of a donor's intervals had slow lookups, their p99 was 238 ms, and duplicate checks made the
+longest wait 94 ms. A step of 25 MiB/s undoes a cut of 30% at once below 85 MiB/s, so the rate never stayed under a low limit.
+
+The model is `TransferPacerTest`, with a disk of 50 MiB/s. The clusters had 5.3 and 4.8 GB, on a machine at a load average of 45 to 120, one run each.
+
+| increment | model: time over the limit; MiB/s | 2,100 IOPS: MB/s; lookup p99; worst 10 s ack p99 | `seeding.py`, MB/s |
+|---|---|---|---|
+| constant | 39%; 51 | 258; 247; 36 | 259 |
+| halved by each slow interval | 6.4%; 43 | 106; 122; 37 | about 130 |
+| **divided by 1 + 10 times the share of slow requests** | 6.8%; 43 | not run | not run |
+
+It grows by a fifth in each other interval. The second variant is the commit "Shrink the pacer's increment after each slow interval". It halved the rate
+wherever a few requests were slow for other reasons, and the third keeps the increment there.
+
+`seeding.py` had also lost its shape: format 2 had halved its data, and a higher fan-in had ended its merges of old parts. Three quiet runs of that shape, with
+the constant increment, copied 1.55 GB at 250, 323 and 302 MB/s, within the latency limit. It has over 3 GB and its merges again.
+
+One run of that with the final pacer, on the virtual disk and beside three index builds of another cluster, met every limit: 3,185 MB at 591 MB/s, 0.999 times the
+bytes, 67 old merges a minute, and a lookup p99 of 2.58 ms against a steady 3.53.
+
 ## Wrong guesses
 
 - **Handler latency shows what a transfer costs a lookup.** A profile of a donor at about 100 MB/s
