@@ -198,3 +198,15 @@ The gateways' [write limits](admission.md) then fell, and the cluster took 0.1 t
 
 An earlier build, on noisier hosts, had a p99 of 7,900; I took its count before the backlog had ended, so that was not checked. **A wrong guess: the write limit is the cause.** With a fixed one of 32 MiB, that build had a p99 of 19,600,
 and 136 batches timed out.
+
+## Thirty minutes
+
+Commit 29b2cd3c, without the compiler's profile, ran 48 x 3 under the standard load for 1,800 s, once. To borrow fewer machines, 24 with 4 shared vCPUs ran six nodes each. The hosts withheld 12 cores.
+**The count was exactly the 900,000,000 acknowledged events.** No request failed, 30,206 were retried, and none of 54 million lookups was wrong. Merges had made files of up to 128 MB.
+
+| ack p50 | p99 | worst 10 s p99 | longest wait | lookup p50 / p99 | cores |
+|---|---|---|---|---|---|
+| 55 | 283 | 2,055 | 2,301 | 6.3 / 159 | 19.7, and 11 for the tunnels |
+
+The latency did not grow with the data: the six intervals of five minutes had medians of 63, 52, 59, 54, 50 and 59. The cores rose from 18.7 to about 20. In each of the six worst
+intervals of 10 s, a host withheld at least 3 of one machine's 4 cores. The drivers' logged errors were mostly those of such gateways, and an attempt times out after 2 s. The median interval had a p99 of 206.
