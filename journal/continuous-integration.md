@@ -113,3 +113,6 @@ the harness's fault: it expected a 400 for a finished operation, which has alway
 
 Only the second was timed by itself. `-O0` would halve the compile time of a large sanitized unit test (7 to 9 s against 15 to 18), but the linker would then
 give the libraries unoptimized inline functions, so it was not tried further. Without the fuzzer's instrumentation, or at `-O1`, nine sampled files compiled as slowly.
+
+A fresh clone then took 23.7 minutes, on a machine that had the Debian packages; installing them had taken 1.5. The 1,520 cluster tests began
+after 12 minutes. `./waybill soak` took 5.3 minutes more.
