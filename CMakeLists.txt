@@ -2,7 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 if(NOT CMAKE_CXX_COMPILER)
   set(CMAKE_CXX_COMPILER clang++-19)
 endif()
-project(Waybill VERSION 4.0.0 LANGUAGES CXX)
+project(Waybill VERSION 4.1.0 LANGUAGES CXX)
 
 option(WAYBILL_BUILD_TESTS "Build the tests and micro-benchmarks" ON)
 option(WAYBILL_USE_PROFILE "Optimize with cmake/profile.tar.xz, if the compiler is clang 19" ON)

@@ -10,4 +10,7 @@ function(waybill_precompile_release_headers)
     waybill_precompile_headers(waybill_${layer} ${PROJECT_SOURCE_DIR}/src/${layer})
   endforeach()
 endfunction()
-cmake_language(DEFER CALL waybill_precompile_release_headers)
+# Later releases precompile their own.
+if(PROJECT_VERSION_MAJOR LESS 4)
+  cmake_language(DEFER CALL waybill_precompile_release_headers)
+endif()

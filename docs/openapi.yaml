@@ -1,7 +1,7 @@
 openapi: 3.0.3
 info:
   title: Waybill
-  version: 4.0.0
+  version: 4.1.0
   description: |
     A sharded, replicated store for shipment tracking events. Every storage node accepts every
     request. docs/api.md explains the semantics and the limits.
