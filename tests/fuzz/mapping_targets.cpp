@@ -32,7 +32,7 @@ bool FuzzMapping(std::string_view input) {
   if (chunks.size() != 2) return false;
   StatusOr<Mapping> mapping = ParseMapping(chunks[0], "mapping");
   if (!mapping.ok()) return false;
-  const InputDialect dialect{.key_names = mapping->GetKeyNames()};
+  const InputDialect dialect{.layout = mapping->MakeRecordLayout()};
   BatchMapper mapper(*std::move(mapping), dialect, /*max_event_count=*/3);
   size_t row_count = 0;
   for (const InputBatch& batch : mapper.MapBatch(ReadPayloads(chunks[1], dialect), true)) {

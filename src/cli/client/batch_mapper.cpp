@@ -6,6 +6,7 @@
 #include "event/event_limits.h"
 #include "event/event_parser.h"
 #include "event/input/record_reader.h"
+#include "event/input/spreadsheet_damage.h"
 #include "event/utf8.h"
 
 namespace waybill {
@@ -19,10 +20,25 @@ void AppendKey(std::string_view key, std::string& json) {
   json += ':';
 }
 
+// Whether an event gets the column's text. An id has its own check.
+bool IsStoredAsText(const Mapping& mapping, const CsvColumn& column) {
+  return mapping.keeps_other_fields ||
+         std::ranges::any_of(mapping.fields, [&](const FieldMapping& field) {
+           return !IsIdField(FindEventField(field.name)) &&
+                  std::ranges::count(field.paths, column.name, &MappingPath::text) > 0;
+         });
+}
+
 // An empty cell is null.
-StatusOr<PayloadNode> ConvertRow(const RecordReader& reader, const Record& record) {
+StatusOr<PayloadNode> ConvertRow(const Mapping& mapping, const RecordReader& reader,
+                                 const Record& record) {
   ASSIGN_OR_RETURN(const std::span<const std::string_view> cells, reader.GetCsvCells());
   RETURN_IF_ERROR(ValidateUtf8(record.text));
+  if (const CsvColumn* const column =
+          FindColumnWithByteOrderMark(record.text, reader.GetCsvHeader());
+      column != nullptr && IsStoredAsText(mapping, *column)) {
+    return MakeByteOrderMarkError(*column);
+  }
   PayloadNode row{.kind = Kind::kObject};
   for (const CsvColumn& column : reader.GetCsvHeader().columns) {
     const std::string_view cell = cells[column.cell_index];
@@ -38,12 +54,7 @@ StatusOr<std::string_view> TranslateValue(const FieldMapping& field, const Mappi
     return MakeError(StatusCode::kInvalidArgument, "{} is an object or an array; expected text",
                      QuoteText(path.text));
   }
-  if (field.translations.empty() || (!field.takes_first_value && &path != &field.paths.back()))
-    return value.text;
-  const auto entry = field.translations.find(std::string(value.text));
-  if (entry != field.translations.end()) return entry->second;
-  return MakeError(StatusCode::kInvalidArgument, "{} is {}, which the mapping's values lack",
-                   QuoteText(path.text), QuoteText(value.text));
+  return field.TranslateText(path, value.text);
 }
 
 }  // namespace
@@ -96,7 +107,7 @@ void BatchMapper::MapCsvRows() {
     }
     status.Update(has_record.status());
     if (!has_record.value_or(false)) status.Update(absl::InternalError("the batch lacks this row"));
-    const StatusOr<PayloadNode> row = status.ok() ? ConvertRow(reader, record) : status;
+    const StatusOr<PayloadNode> row = status.ok() ? ConvertRow(mapping_, reader, record) : status;
     if (const Status error = row.ok() ? MapPayload(*row) : row.status(); !error.ok()) {
       AddEvent(error);
     }
@@ -177,7 +188,7 @@ Status BatchMapper::AppendValue(const FieldMapping& field, const PayloadNode& ev
     json += *field.constant_json;
     return OkStatus();
   }
-  const bool is_join = field.paths.size() > 1 && !field.takes_first_value;
+  const bool is_join = field.IsJoin();
   const bool needs_text =
       is_join || !field.translations.empty() || payloads_->format == BatchFormat::kCsv ||
       (field.name == kFieldNames[kEventTimeIndex] && !mapping_.time_formats.empty());
@@ -196,8 +207,11 @@ Status BatchMapper::AppendValue(const FieldMapping& field, const PayloadNode& ev
       return OkStatus();
     }
     ASSIGN_OR_RETURN(const std::string_view part, TranslateValue(field, path, *value));
-    if (!text.empty() && !part.empty()) text += field.separator;
-    text += part;
+    // A node checks only the joined id, in which a damaged part looks like text.
+    if (is_join && dialect_.should_check_ids && IsIdField(FindEventField(field.name))) {
+      RETURN_IF_ERROR(CheckIdSpelling(part));
+    }
+    field.AppendPart(part, text);
     if (!is_join) break;
   }
   return text.empty() ? OkStatus() : AppendText(field, text, json);

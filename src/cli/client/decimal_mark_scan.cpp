@@ -14,7 +14,7 @@ Status MakeUndecidedError(const Status& cause, uint64_t ambiguous_line) {
 
 DecimalMarkScan::DecimalMarkScan(const InputDialect& dialect) : is_followed_(dialect.is_followed) {
   // A mapping assumes no mark.
-  if (dialect.decimal_mark == DecimalMark::kUnstated && !dialect.key_names) {
+  if (dialect.decimal_mark == DecimalMark::kUnstated && dialect.layout->is_native) {
     reader_.emplace(dialect.format, ContentEncoding::kIdentity, /*max_window_size=*/0,
                     dialect.escapes);
     dialect.ConfigureReader(*reader_);

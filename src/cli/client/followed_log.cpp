@@ -118,9 +118,8 @@ class FollowedLog final : public BatchStream {
     InputDialect dialect = dialect_;
     if (!dialect.format) dialect.format = position.format;
     if (!position.csv_header.empty()) {
-      ASSIGN_OR_RETURN(
-          dialect.csv_header,
-          ParseCsvHeader(position.csv_header, position.csv_delimiter, dialect.key_names));
+      ASSIGN_OR_RETURN(dialect.csv_header,
+                       ParseCsvHeader(position.csv_header, position.csv_delimiter, dialect.layout));
     }
     StartReader(std::move(dialect));
     return OkStatus();
@@ -150,7 +149,7 @@ class FollowedLog final : public BatchStream {
       is_first_line_suspect_ =
           first_line.size() < LogFile::kHeadSize / 2 && !IsJsonObject(first_line);
     } else if (!ParseDelimiterLine(first_line).value_or(std::nullopt) &&
-               !ParseCsvHeader(first_line, std::nullopt, dialect_.key_names).ok()) {
+               !ParseCsvHeader(first_line, std::nullopt, dialect_.layout).ok()) {
       position.csv_header = previous->csv_header;
       position.csv_delimiter = previous->csv_delimiter;
       is_first_line_suspect_ = has_partial_line_;
@@ -237,7 +236,7 @@ class FollowedLog final : public BatchStream {
     dialect.last_skipped_line = reader_->GetNextLine();
     // A writer that restarts within a row appends its header to it.
     const bool has_same_header = line.ends_with(header->text);
-    StatusOr<CsvHeader> new_header = ParseCsvHeader(line, std::nullopt, dialect.key_names);
+    StatusOr<CsvHeader> new_header = ParseCsvHeader(line, std::nullopt, dialect.layout);
     InputBatch batch;
     if (!has_same_header && new_header.ok()) {
       dialect.csv_header = *std::move(new_header);

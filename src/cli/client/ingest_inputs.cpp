@@ -50,9 +50,10 @@ Status CheckFlags(const IngestOptions& options) {
 
 StatusOr<IngestInputs> IngestInputs::Prepare(const IngestOptions& options) {
   RETURN_IF_ERROR(CheckFlags(options));
-  IngestInputs inputs{
-      .options = options,
-      .dialect = {.decimal_mark = options.decimal_mark, .escapes = options.escapes}};
+  IngestInputs inputs{.options = options,
+                      .dialect = {.decimal_mark = options.decimal_mark,
+                                  .escapes = options.escapes,
+                                  .should_check_ids = !options.accepts_any_id}};
   if (options.IsEndless()) {
     inputs.names = {options.should_follow ? options.paths.front() : options.kafka.topic};
   } else {
@@ -65,7 +66,7 @@ StatusOr<IngestInputs> IngestInputs::Prepare(const IngestOptions& options) {
   if (!options.mapping_path.empty()) {
     ASSIGN_OR_RETURN(const std::string text, ReadWholeFile(options.mapping_path));
     ASSIGN_OR_RETURN(Mapping mapping, ParseMapping(text, options.mapping_path));
-    inputs.dialect.key_names = mapping.GetKeyNames();
+    inputs.dialect.layout = mapping.MakeRecordLayout();
     inputs.mapper =
         std::make_unique<BatchMapper>(std::move(mapping), inputs.dialect, options.batch_size);
   }

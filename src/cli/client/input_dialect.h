@@ -14,7 +14,7 @@ inline constexpr size_t kMaxFileZstdWindowSize = 128 * kMiB;
 // What the flags and the file name state about an input.
 struct InputDialect {
   void ConfigureReader(RecordReader& reader) const {
-    reader.SetCsvKeyNames(key_names);
+    reader.SetLayout(layout);
     reader.ResumeInput(first_line, csv_header);
     if (last_skipped_line > 0) reader.SkipThroughLine(last_skipped_line);
   }
@@ -22,7 +22,8 @@ struct InputDialect {
   std::optional<BatchFormat> format;  // As in RecordReader.
   DecimalMark decimal_mark = DecimalMark::kUnstated;
   CsvEscapes escapes = CsvEscapes::kUnstated;
-  std::optional<CsvKeyNames> key_names;  // With a mapping.
+  SharedRecordLayout layout = GetNativeLayout();
+  bool should_check_ids = true;
 
   // A followed file has no end to wait for, and may be read from within.
   bool is_followed = false;

@@ -1,5 +1,6 @@
 #include "cli/client/mapping.h"
 
+#include <absl/strings/ascii.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -37,13 +38,14 @@ StatusOr<std::vector<std::string>> ReadStrings(const toml::node& node) {
 }
 
 StatusOr<MappingPath> ParsePath(const toml::node& node, std::string text) {
-  static const std::regex kUnsupportedPattern(R"(^$|^\.|\.$|\.\.|\[\*\]|\[-)");
-  const bool is_from_root = text.starts_with("$.");
-  if (is_from_root) text.erase(0, 2);
+  // The steps of JSONPath and jq. Other periods and brackets may belong to a key or a column.
+  static const std::regex kUnsupportedPattern(R"(^(\$\.)?$|^\.|^\$.*\.\.|\[\*\]|\[-\d+\])");
   if (std::regex_search(text, kUnsupportedPattern)) {
     return MakeNodeError(node, fmt::format("the path {} must consist of the steps .KEY and [INDEX]",
                                            QuoteText(text)));
   }
+  const bool is_from_root = text.starts_with("$.");
+  if (is_from_root) text.erase(0, 2);
   return MappingPath{std::move(text), is_from_root};
 }
 
@@ -137,18 +139,62 @@ StatusOr<Mapping> ReadMapping(const toml::table& document) {
   return mapping;
 }
 
+// Returns the quoted keys with which a path of field can end: a key may contain periods. Returns
+// none if an encoder may spell one with escapes.
+std::vector<std::string> ListLastKeys(const FieldMapping& field) {
+  static const std::regex kLastIndexPattern(R"((\[\d*\])+$)");
+  std::vector<std::string> keys;
+  for (const MappingPath& path : field.paths) {
+    const std::string text = std::regex_replace(path.text, kLastIndexPattern, "");
+    const auto is_never_escaped = [](unsigned char byte) {
+      return absl::ascii_isalnum(byte) ||
+             std::string_view("_-.:@$# []").find(char(byte)) != std::string_view::npos;
+    };
+    if (!std::ranges::all_of(text, is_never_escaped)) return {};
+    for (size_t offset = 0; offset < text.size(); ++offset) {
+      if (offset == 0 || text[offset - 1] == '.') keys.push_back('"' + text.substr(offset) + '"');
+    }
+  }
+  return keys;
+}
+
+// cells has the text at each of field.paths.
+bool IsMappedTime(const FieldMapping& field, const std::vector<TimeFormat>& formats,
+                  std::span<const std::string_view> cells) {
+  std::string text;
+  for (size_t index = 0; index < cells.size() && (text.empty() || field.IsJoin()); ++index) {
+    if (cells[index].empty()) continue;
+    // The other parts can show a time without one that has no translation.
+    field.AppendPart(field.TranslateText(field.paths[index], cells[index]).value_or(""), text);
+  }
+  if (formats.empty()) return IsTimeCell(text);
+  return std::ranges::any_of(
+      formats, [&](const TimeFormat& format) { return format.ConvertTime(text).has_value(); });
+}
+
 }  // namespace
 
-CsvKeyNames Mapping::GetKeyNames() const {
-  const auto get_first_path = [this](size_t field_index) {
-    const FieldMapping& field =
-        *std::ranges::find(fields, kFieldNames[field_index], &FieldMapping::name);
-    return field.paths.empty() ? "" : field.paths.front().text;
-  };
-  CsvKeyNames names{get_first_path(kShipmentIdIndex), get_first_path(kEventTimeIndex)};
-  if (names.id.empty()) names.id = names.time;
-  if (names.time.empty()) names.time = names.id;
-  return names;
+StatusOr<std::string_view> FieldMapping::TranslateText(const MappingPath& path,
+                                                       std::string_view text) const {
+  if (translations.empty() || (!takes_first_value && &path != &paths.back())) return text;
+  const auto entry = translations.find(std::string(text));
+  if (entry != translations.end()) return entry->second;
+  return MakeError(StatusCode::kInvalidArgument, "{} is {}, which the mapping's values lack",
+                   QuoteText(path.text), QuoteText(text));
+}
+
+SharedRecordLayout Mapping::MakeRecordLayout() const {
+  const FieldMapping& id_field =
+      *std::ranges::find(fields, kFieldNames[kShipmentIdIndex], &FieldMapping::name);
+  const FieldMapping& time_field =
+      *std::ranges::find(fields, kFieldNames[kEventTimeIndex], &FieldMapping::name);
+  RecordLayout layout{.is_time = std::bind_front(IsMappedTime, time_field, time_formats),
+                      .json_id_keys = ListLastKeys(id_field)};
+  for (const FieldMapping* const field : {&id_field, &time_field}) {
+    if (!field->paths.empty()) layout.required_columns.push_back(field->paths.front().text);
+  }
+  for (const MappingPath& path : time_field.paths) layout.time_columns.push_back(path.text);
+  return std::make_shared<const RecordLayout>(std::move(layout));
 }
 
 StatusOr<Mapping> ParseMapping(std::string_view text, const std::string& name) {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cli/client/time_format.h"
-#include "event/input/csv_header.h"
+#include "event/input/record_layout.h"
 
 namespace waybill {
 
@@ -17,6 +17,14 @@ struct MappingPath {
 };
 
 struct FieldMapping {
+  bool IsJoin() const { return paths.size() > 1 && !takes_first_value; }
+  // Returns what the text at path, which is one of paths, contributes to the value.
+  StatusOr<std::string_view> TranslateText(const MappingPath& path, std::string_view text) const;
+  void AppendPart(std::string_view part, std::string& value) const {
+    if (!value.empty() && !part.empty()) value += separator;
+    value += part;
+  }
+
   std::string name;
   std::optional<std::string> constant_json;
   // Otherwise, the value of one path, or the texts of several, joined by separator.
@@ -28,8 +36,7 @@ struct FieldMapping {
 };
 
 struct Mapping {
-  // The columns that a CSV input must have, by which its delimiter is recognized.
-  CsvKeyNames GetKeyNames() const;
+  SharedRecordLayout MakeRecordLayout() const;
 
   std::string events_path;  // Empty if the payload is the event.
   std::vector<TimeFormat> time_formats;

@@ -39,7 +39,8 @@ Status ReadNode(JsonReader& reader, JsonValue& value, int depth, PayloadNode& no
 
 void RemoveStep(std::string_view& path, size_t size) {
   path.remove_prefix(size);
-  if (path.starts_with('.')) path.remove_prefix(1);
+  // A last period belongs to a key.
+  if (path.starts_with('.') && path.size() > 1) path.remove_prefix(1);
 }
 
 }  // namespace

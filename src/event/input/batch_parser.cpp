@@ -30,15 +30,6 @@ Status CheckCompressedBody(std::string_view body, ContentEncoding encoding) {
   return decompressor->CheckEndOfStream();
 }
 
-// Earlier releases stored the mark of an appended file in the first cell, so removing it would
-// store a resent row twice. Returns that cell's column. An id has its own check, which is optional.
-const CsvColumn* FindColumnWithByteOrderMark(std::string_view row_text, const CsvHeader& header) {
-  if (header.marker_index || RemoveByteOrderMark(row_text).size() == row_text.size())
-    return nullptr;
-  const CsvColumn& column = *std::ranges::find(header.columns, size_t{0}, &CsvColumn::cell_index);
-  return IsIdField(column.field_index) || column.name.empty() ? nullptr : &column;
-}
-
 }  // namespace
 
 uint32_t ParsedBatch::GetEventIndex(uint32_t row_index) const {
@@ -157,14 +148,7 @@ Status BatchParser::ParseCsvRecord(const Record& record) {
     }
   }
   if (const CsvColumn* const column = FindColumnWithByteOrderMark(record.text, header)) {
-    return RejectEvent(
-        record,
-        MakeError(
-            StatusCode::kInvalidArgument,
-            "field {}: the row starts with a byte order mark (U+FEFF), as an appended file does; "
-            "remove it, or quote the cell to store it",
-            QuoteText(column->name)),
-        TruncateText(column->name));
+    return RejectEvent(record, MakeByteOrderMarkError(*column), TruncateText(column->name));
   }
   return FinishEvent(record,
                      event_parser_.ParseCells(header, *cells, options_.decimal_mark, batch_.rows));

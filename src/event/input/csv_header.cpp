@@ -1,8 +1,10 @@
 #include "event/input/csv_header.h"
 
+#include <absl/container/inlined_vector.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <tuple>
@@ -18,12 +20,13 @@ namespace waybill {
 namespace {
 
 CsvHeader MakeHeader(const CsvCells& row, std::string_view text, char delimiter,
-                     const std::optional<CsvKeyNames>& key_names) {
-  CsvHeader header{.delimiter = delimiter, .key_names = key_names, .text = std::string(text)};
+                     const SharedRecordLayout& layout) {
+  CsvHeader header{.delimiter = delimiter, .layout = layout, .text = std::string(text)};
   for (std::string_view name : row.GetCells()) {
     name = TrimTrailingWhitespace(name);
     while (name.starts_with(' ')) name.remove_prefix(1);
-    const size_t field_index = key_names ? kExtraFieldIndex : FindEventFieldInAnySpelling(name);
+    const size_t field_index =
+        layout->is_native ? FindEventFieldInAnySpelling(name) : kExtraFieldIndex;
     header.columns.push_back(
         {.cell_index = header.columns.size(),
          .field_index = field_index,
@@ -43,8 +46,10 @@ void NormalizeExtraNames(const CsvCells& row, std::vector<CsvColumn>& columns) {
   for (CsvColumn& column : columns) absl::AsciiStrToLower(&column.name);
 }
 
-bool HasColumn(const CsvHeader& header, const std::string& name) {
-  return std::ranges::count(header.columns, name, &CsvColumn::name) > 0;
+// Returns the number of columns if none has that name.
+size_t FindCellIndex(const CsvHeader& header, const std::string& name) {
+  const auto column = std::ranges::find(header.columns, name, &CsvColumn::name);
+  return column == header.columns.end() ? header.columns.size() : column->cell_index;
 }
 
 // The name as it appears on a screen.
@@ -82,23 +87,66 @@ Status SortColumns(std::vector<CsvColumn>& columns) {
                    QuoteText(duplicate->name));
 }
 
-// Whether cell is the name of a known field, or of one of header's columns.
+// header has the required columns, in the order of their cells.
+Status IndexColumns(const CsvCells& row, CsvHeader& header) {
+  const RecordLayout& layout = *header.layout;
+  for (const CsvColumn& column : header.columns) {
+    if (layout.is_native) RETURN_IF_ERROR(CheckColumnName(column));
+    header.normalized_names.push_back(NormalizeFieldName(column.name));
+  }
+  std::ranges::sort(header.normalized_names);
+  NormalizeExtraNames(row, header.columns);
+  RETURN_IF_ERROR(SortColumns(header.columns));
+  if (!layout.required_columns.empty()) {
+    header.id_index = FindCellIndex(header, layout.required_columns.front());
+  }
+  for (const std::string& name : layout.time_columns) {
+    header.time_indexes.push_back(FindCellIndex(header, name));
+  }
+  const auto marker = std::ranges::find(header.columns, kCsvMarkerName, &CsvColumn::name);
+  if (marker != header.columns.end()) header.marker_index = marker->cell_index;
+  return OkStatus();
+}
+
+// Whether cell is the name of a known field, or of one of header's columns, in any spelling.
 bool IsColumnName(std::string_view cell, const CsvHeader& header) {
   if (cell.empty()) return false;
-  std::string name(cell);
-  const auto has_name = [&] {
-    return std::ranges::binary_search(header.columns, name, {}, &CsvColumn::name);
+  const std::string name = NormalizeFieldName(cell);
+  return FindEventField(name) != kExtraFieldIndex ||
+         std::ranges::binary_search(header.normalized_names, name);
+}
+
+// Whether text has the required names between any delimiters. One of several may be joined to the
+// last cell of a row.
+bool HasRequiredNames(std::string_view text, const RecordLayout& layout) {
+  const std::string normalized_text = NormalizeFieldName(text);
+  const auto is_boundary = [&](size_t index) {
+    return index >= normalized_text.size() ||
+           std::string_view(",;\t|\"\r\n").find(normalized_text[index]) != std::string_view::npos;
   };
-  if (FindEventFieldInAnySpelling(name) != kExtraFieldIndex || has_name()) return true;
-  absl::AsciiStrToLower(&name);
-  return has_name();
+  bool has_whole_name = false;
+  for (const std::string& column : layout.required_columns) {
+    const std::string name = NormalizeFieldName(column);
+    bool has_name = false;
+    for (size_t index = normalized_text.find(name); index != std::string::npos;
+         index = normalized_text.find(name, index + 1)) {
+      // Padding has become underscores.
+      if (!is_boundary(normalized_text.find_first_not_of('_', index + name.size()))) continue;
+      has_name = true;
+      has_whole_name |= index == 0 || is_boundary(normalized_text.find_last_not_of('_', index - 1));
+    }
+    if (!has_name) return false;
+  }
+  return has_whole_name;
 }
 
 // Another file's header may rename columns, and may have another encoding. One name suffices only
 // without any digit in the row, since an invalid event may have a name as a value.
 bool HasColumnNames(std::string_view text, std::span<const std::string_view> cells,
                     const CsvHeader& header) {
-  if (cells.size() != header.columns.size() || cells[header.time_index].empty()) return false;
+  if (cells.size() != header.columns.size() ||
+      (!header.time_indexes.empty() && cells[header.time_indexes.front()].empty()))
+    return false;
   const auto name_count = std::ranges::count_if(
       cells, [&](std::string_view cell) { return IsColumnName(cell, header); });
   return name_count >= (std::ranges::any_of(text, absl::ascii_isdigit) ? 2 : 1);
@@ -107,14 +155,23 @@ bool HasColumnNames(std::string_view text, std::span<const std::string_view> cel
 // Runs for every row, so it mostly decides by the digits of a year or of epoch milliseconds.
 bool HasTime(std::span<const std::string_view> cells, const CsvHeader& header) {
   constexpr size_t kYearSize = 4;
-  if (cells.size() <= header.time_index) return false;
-  const std::string_view cell = cells[header.time_index];
+  if (header.time_indexes.empty()) return false;
+  const size_t index = header.time_indexes.front();
+  const std::string_view cell = index < cells.size() ? cells[index] : "";
   return (cell.size() > kYearSize &&
           std::ranges::all_of(cell.substr(0, kYearSize), absl::ascii_isdigit)) ||
-         IsTimeCell(cell);
+         header.HasValidTime(cells);
 }
 
 }  // namespace
+
+bool CsvHeader::HasValidTime(std::span<const std::string_view> cells) const {
+  absl::InlinedVector<std::string_view, 4> time_cells;
+  for (const size_t index : time_indexes) {
+    time_cells.push_back(index < std::min(cells.size(), columns.size()) ? cells[index] : "");
+  }
+  return !time_cells.empty() && layout->is_time({time_cells.data(), time_cells.size()});
+}
 
 StatusOr<std::optional<char>> ParseDelimiterLine(std::string_view text) {
   constexpr std::string_view kPrefix = "sep=";
@@ -134,11 +191,9 @@ StatusOr<std::optional<char>> ParseDelimiterLine(std::string_view text) {
 }
 
 StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> declared_delimiter,
-                                   const std::optional<CsvKeyNames>& key_names) {
+                                   const SharedRecordLayout& layout) {
   RETURN_IF_ERROR(ValidateUtf8(text));
-  const CsvKeyNames keys = key_names.value_or(CsvKeyNames{
-      std::string(kFieldNames[kShipmentIdIndex]), std::string(kFieldNames[kEventTimeIndex])});
-  std::string missing_columns = keys.id + " and " + keys.time;
+  std::vector<std::string> missing_columns = layout->required_columns;
   CsvCells row;
   for (const char delimiter : kCsvDelimiters) {
     if (declared_delimiter.value_or(delimiter) != delimiter) continue;
@@ -147,44 +202,43 @@ StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> de
       return MakeError(StatusCode::kOutOfRange, "the CSV header has {} columns; the limit is {}",
                        row.GetCellCount(), kMaxCsvColumnCount);
     }
-    CsvHeader header = MakeHeader(row, text, delimiter, key_names);
-    const bool has_id = HasColumn(header, keys.id);
-    const bool has_time = HasColumn(header, keys.time);
-    if (has_id && has_time) {
-      for (const CsvColumn& column : header.columns) {
-        if (!key_names) RETURN_IF_ERROR(CheckColumnName(column));
-      }
-      NormalizeExtraNames(row, header.columns);
-      RETURN_IF_ERROR(SortColumns(header.columns));
-      header.time_index =
-          std::ranges::find(header.columns, keys.time, &CsvColumn::name)->cell_index;
-      const auto marker = std::ranges::find(header.columns, kCsvMarkerName, &CsvColumn::name);
-      if (marker != header.columns.end()) header.marker_index = marker->cell_index;
+    CsvHeader header = MakeHeader(row, text, delimiter, layout);
+    std::vector<std::string> names = layout->required_columns;
+    std::erase_if(names, [&](const std::string& name) {
+      return FindCellIndex(header, name) < header.columns.size();
+    });
+    if (names.empty()) {
+      RETURN_IF_ERROR(IndexColumns(row, header));
       return header;
     }
-    if (has_id || has_time) {
-      missing_columns = has_id ? keys.time : keys.id;
-    }
+    if (names.size() < layout->required_columns.size()) missing_columns = std::move(names);
   }
   return MakeError(
       StatusCode::kInvalidArgument,
       "the CSV header lacks {}; the first row must name the columns, separated by {}, "
       "but it is {}",
-      missing_columns,
+      fmt::join(missing_columns, " and "),
       declared_delimiter ? "the delimiter of the sep= line" : "commas, semicolons, tabs or |",
       QuoteText(text));
 }
 
-bool IsTimeCell(std::string_view cell) {
-  return !cell.empty() && absl::ascii_isdigit(cell[0]) &&
-         ParseInputTime(cell, absl::UTCTimeZone()).ok();
+// An id has its own check, which is optional.
+const CsvColumn* FindColumnWithByteOrderMark(std::string_view row_text, const CsvHeader& header) {
+  if (header.marker_index || RemoveByteOrderMark(row_text).size() == row_text.size())
+    return nullptr;
+  const CsvColumn& column = *std::ranges::find(header.columns, size_t{0}, &CsvColumn::cell_index);
+  return IsIdField(column.field_index) || column.name.empty() ? nullptr : &column;
+}
+
+Status MakeByteOrderMarkError(const CsvColumn& column) {
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "field {}: the row starts with a byte order mark (U+FEFF), as an appended file does; "
+      "remove it, or quote the cell to store it",
+      QuoteText(column.name));
 }
 
 Status CheckNoAppendedHeader(std::string_view text, const CsvHeader& header) {
-  const std::string normalized_text = NormalizeFieldName(text);
-  const bool has_required_names =
-      normalized_text.find(kFieldNames[kShipmentIdIndex]) != std::string::npos &&
-      normalized_text.find(kFieldNames[kEventTimeIndex]) != std::string::npos;
   // The row is malformed, so its quotes say nothing about its cells.
   size_t name_count = 0;
   for (size_t offset = 0; offset < text.size() && name_count < 2;) {
@@ -192,7 +246,7 @@ Status CheckNoAppendedHeader(std::string_view text, const CsvHeader& header) {
     name_count += IsColumnName(text.substr(offset, end - offset), header);
     offset = end + 1;
   }
-  if (!has_required_names && name_count < 2) return OkStatus();
+  if (name_count < 2 && !HasRequiredNames(text, *header.layout)) return OkStatus();
   return MakeError(StatusCode::kInvalidArgument,
                    "the row {} contains a second CSV header; send each file separately",
                    QuoteText(text));
@@ -201,7 +255,7 @@ Status CheckNoAppendedHeader(std::string_view text, const CsvHeader& header) {
 StatusOr<bool> IsRepeatedHeader(std::string_view text, std::span<const std::string_view> cells,
                                 const CsvHeader& header) {
   if (HasTime(cells, header)) return false;
-  const StatusOr<CsvHeader> other = ParseCsvHeader(text, header.delimiter, header.key_names);
+  const StatusOr<CsvHeader> other = ParseCsvHeader(text, header.delimiter, header.layout);
   if (other.ok() && other->columns == header.columns) return true;
   if (!other.ok() && !HasColumnNames(text, cells, header)) return false;
   return MakeError(

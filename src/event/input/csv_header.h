@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "event/input/record_layout.h"
 
 namespace waybill {
 
@@ -18,37 +19,37 @@ struct CsvColumn {
   bool operator==(const CsvColumn&) const = default;
 };
 
-// The columns that a mapping reads instead of shipment_id and event_time.
-struct CsvKeyNames {
-  std::string id;
-  std::string time;
-};
-
 struct CsvHeader {
   char delimiter = ',';
   // In the order of their names, which is about how a row stores extra fields.
   std::vector<CsvColumn> columns;
-  size_t time_index = 0;               // The cell of event_time.
+  std::vector<std::string> normalized_names;  // Sorted results of NormalizeFieldName.
+  size_t id_index = 0;                        // The cell of the first required column.
+  // The cells of layout->time_columns. A column that the header lacks has columns.size().
+  std::vector<size_t> time_indexes;
   std::optional<size_t> marker_index;  // The cell of the column kCsvMarkerName.
-  std::optional<CsvKeyNames> key_names;
+  SharedRecordLayout layout;
   std::string text;
   uint64_t line_count = 1;  // Of text.
 
   // Returns lines that give this header when they start an input.
   std::string FormatLines() const { return fmt::format("sep={}\n{}\n", delimiter, text); }
   uint64_t GetFormattedLineCount() const { return 1 + line_count; }
+  // Whether a row with these cells, which may be too few, has a valid time.
+  bool HasValidTime(std::span<const std::string_view> cells) const;
 };
 
 // Returns the delimiter that a line such as "sep=;" declares for Excel, or nothing for other text.
 StatusOr<std::optional<char>> ParseDelimiterLine(std::string_view text);
 
 // Without a declared delimiter, uses the one of kCsvDelimiters that yields the required columns.
-// With key_names, those are required, and every name keeps its spelling.
 StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> declared_delimiter,
-                                   const std::optional<CsvKeyNames>& key_names = std::nullopt);
+                                   const SharedRecordLayout& layout);
 
-// Whether cell has a valid time, if a time zone is given.
-bool IsTimeCell(std::string_view cell);
+// Earlier releases stored the byte order mark of an appended file in the first cell, so removing it
+// would store a resent row twice. Returns that cell's column, or null.
+const CsvColumn* FindColumnWithByteOrderMark(std::string_view row_text, const CsvHeader& header);
+Status MakeByteOrderMarkError(const CsvColumn& column);
 
 // Fails if the malformed row text contains a header, as when a file without a final line end is
 // concatenated with another.

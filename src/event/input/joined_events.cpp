@@ -10,32 +10,51 @@
 namespace waybill {
 namespace {
 
-constexpr std::string_view kIdKey = "\"shipment_id\"";
-
-// Whether line has the cells of an event for columns. It splits at every delimiter, which is exact
-// within a quoted cell. A line that a stray quote cuts may have surplus cells.
-bool HasEventCells(std::string_view line, const CsvHeader& header, Range<size_t> columns,
-                   bool is_inner_line) {
-  const size_t last_index = columns.first + std::ranges::count(line, header.delimiter);
-  if (!columns.Contains(header.time_index) || last_index < columns.last ||
-      last_index == columns.first) {
-    return false;
+// Splits at every delimiter, which is exact within a quoted cell.
+std::vector<std::string_view> SplitLine(std::string_view line, char delimiter) {
+  constexpr std::string_view kPadding = " \t\"";
+  std::vector<std::string_view> cells;
+  for (size_t offset = 0; offset <= line.size();) {
+    std::string_view cell = line.substr(offset, line.find(delimiter, offset) - offset);
+    offset += cell.size() + 1;
+    cell.remove_prefix(std::min(cell.find_first_not_of(kPadding), cell.size()));
+    cells.push_back(cell.substr(0, cell.find_last_not_of(kPadding) + 1));
   }
+  return cells;
+}
+
+// Whether line has the cells of an event for columns. A line that a stray quote cuts may have
+// surplus cells. row_cells are those of the record, and supply the parts of a time outside columns.
+bool HasEventCells(std::string_view line, const CsvHeader& header, Range<size_t> columns,
+                   bool is_inner_line, std::span<const std::string_view> row_cells) {
+  const size_t last_index = columns.first + std::ranges::count(line, header.delimiter);
+  if (last_index < columns.last || last_index == columns.first) return false;
   const size_t surplus_count = last_index - columns.last;
   if (is_inner_line && surplus_count > 0) return false;
-  for (size_t index = columns.first; index <= header.time_index + surplus_count; ++index) {
-    std::string_view cell = line.substr(0, line.find(header.delimiter));
-    line.remove_prefix(std::min(cell.size() + 1, line.size()));
-    constexpr std::string_view kPadding = " \t\"";
-    cell.remove_prefix(std::min(cell.find_first_not_of(kPadding), cell.size()));
-    cell = cell.substr(0, cell.find_last_not_of(kPadding) + 1);
-    if (index >= header.time_index && IsTimeCell(cell)) return true;
+  // With a constant time, only the cell count remains.
+  if (header.time_indexes.empty()) return true;
+  std::vector<std::string_view> time_cells;
+  time_cells.reserve(header.time_indexes.size());
+  for (const size_t index : header.time_indexes) {
+    time_cells.push_back(columns.Contains(index) || index >= row_cells.size() ? ""
+                                                                              : row_cells[index]);
+  }
+  // A time that needs no cell of line says nothing about it.
+  if (header.layout->is_time(time_cells)) return false;
+  const std::vector<std::string_view> cells = SplitLine(line, header.delimiter);
+  for (size_t shift = 0; shift <= surplus_count; ++shift) {
+    for (size_t part_index = 0; part_index < time_cells.size(); ++part_index) {
+      const size_t index = header.time_indexes[part_index];
+      if (columns.Contains(index)) time_cells[part_index] = cells[index - columns.first + shift];
+    }
+    if (header.layout->is_time(time_cells)) return true;
   }
   return false;
 }
 
 // text spans columns. If it has joined rows, its first line ends one and its last line starts one.
-Status CheckLines(std::string_view text, const CsvHeader& header, Range<size_t> columns) {
+Status CheckLines(std::string_view text, const CsvHeader& header, Range<size_t> columns,
+                  std::span<const std::string_view> row_cells) {
   for (size_t offset = 0; offset < text.size();) {
     const size_t end = FindAnyByte(text, offset, '\n', '\r');
     const std::string_view line = text.substr(offset, end - offset);
@@ -44,7 +63,7 @@ Status CheckLines(std::string_view text, const CsvHeader& header, Range<size_t> 
     const Range<size_t> line_columns = {is_first_line ? columns.first : 0,
                                         is_last_line ? columns.last : header.columns.size() - 1};
     if (!(is_first_line && is_last_line) &&
-        HasEventCells(line, header, line_columns, !is_first_line && !is_last_line)) {
+        HasEventCells(line, header, line_columns, !is_first_line && !is_last_line, row_cells)) {
       return MakeError(StatusCode::kInvalidArgument,
                        "a quoted cell extends into the row {}; look for a stray quote, or send "
                        "the event as JSON if that text belongs to the cell",
@@ -95,7 +114,7 @@ bool ConsumeValue(char first, std::string_view& text, int depth) {
 
 }  // namespace
 
-void InnerEventFinder::AddText(std::string_view text) {
+void InnerEventFinder::AddText(std::string_view text, const RecordLayout& layout) {
   while (!has_inner_object_) {
     const size_t brace_index = text.find('{');
     const std::string_view prefix = TrimTrailingWhitespace(text.substr(0, brace_index));
@@ -105,14 +124,19 @@ void InnerEventFinder::AddText(std::string_view text) {
     last_token_character_ = '{';
     text.remove_prefix(brace_index + 1);
   }
-  for (const char character : text) {
-    if (HasFoundEvent()) return;
-    matched_key_size_ = character == kIdKey[matched_key_size_] ? matched_key_size_ + 1
-                                                               : size_t{character == kIdKey[0]};
+  has_found_event_ |= layout.json_id_keys.empty();
+  matched_key_sizes_.resize(layout.json_id_keys.size());
+  for (size_t index = 0; index < matched_key_sizes_.size(); ++index) {
+    const std::string_view key = layout.json_id_keys[index];
+    size_t size = matched_key_sizes_[index];
+    for (const char character : text) {
+      if (size == key.size()) break;
+      size = character == key[size] ? size + 1 : size_t{character == key[0]};
+    }
+    matched_key_sizes_[index] = size;
+    has_found_event_ |= size == key.size();
   }
 }
-
-bool InnerEventFinder::HasFoundEvent() const { return matched_key_size_ == kIdKey.size(); }
 
 Status CheckSingleJsonValue(std::string_view text, const InnerEventFinder& finder) {
   if (!finder.HasFoundEvent()) return OkStatus();
@@ -127,9 +151,9 @@ Status CheckSingleJsonValue(std::string_view text, const InnerEventFinder& finde
 
 Status CheckSingleCsvRow(std::string_view text, const CsvHeader& header,
                          std::span<const std::string_view> cells) {
-  if (cells.empty()) return CheckLines(text, header, {0, header.columns.size() - 1});
+  if (cells.empty()) return CheckLines(text, header, {0, header.columns.size() - 1}, cells);
   for (size_t index = 0; index < cells.size(); ++index) {
-    RETURN_IF_ERROR(CheckLines(cells[index], header, {index, index}));
+    RETURN_IF_ERROR(CheckLines(cells[index], header, {index, index}, cells));
   }
   return OkStatus();
 }

@@ -4,24 +4,26 @@
 
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "common/status.h"
 #include "event/input/csv_header.h"
 
 namespace waybill {
 
-// Searches a JSON record for an inner object that is no member's value, and for the key
-// "shipment_id" after its start. It ignores the quotes, whose parity may be wrong.
+// Searches a JSON record for an inner object that is no member's value, and for a key of
+// the id after its start. It ignores the quotes, whose parity may be wrong.
 class InnerEventFinder {
  public:
   // text continues the text of the earlier calls.
-  void AddText(std::string_view text);
-  bool HasFoundEvent() const;
+  void AddText(std::string_view text, const RecordLayout& layout);
+  bool HasFoundEvent() const { return has_found_event_; }
 
  private:
   char last_token_character_ = ':';  // So that the record's own object does not count.
   bool has_inner_object_ = false;
-  size_t matched_key_size_ = 0;
+  bool has_found_event_ = false;
+  std::vector<size_t> matched_key_sizes_;  // For each of json_id_keys.
 };
 
 // text is a whole record, or empty if it was too large to keep.

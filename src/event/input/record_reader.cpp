@@ -30,26 +30,42 @@ bool HasYear(std::string_view text) {
   return !std::ranges::search_n(text, kYearSize, true, {}, absl::ascii_isdigit).empty();
 }
 
-// Whether column can be the time of a row on the header's line. A row's first cell is joined to the
-// last name, so only there can letters precede the time, and the row's other cells then follow.
-bool IsTimeOfJoinedRow(const CsvHeader& header, const CsvColumn& column) {
+// Whether the name at cell_index can start the time of a row on the header's line. A row's first
+// cell is joined to the last name, so only there can letters precede the time, and the row's other
+// cells then follow.
+bool IsTimeOfJoinedRow(const CsvHeader& header, std::span<const std::string_view> names,
+                       size_t cell_index) {
   constexpr size_t kMaxTimeSize = 64;
-  const std::string_view name = column.name;
-  const size_t id_index =
-      std::ranges::find(header.columns, kShipmentIdIndex, &CsvColumn::field_index)->cell_index;
-  const size_t row_size = header.columns.size() - column.cell_index;
-  const bool can_start_row = header.time_index == 0 && id_index < column.cell_index && row_size > 1;
+  const std::string_view name = names[cell_index];
+  const size_t time_index = header.time_indexes.front();
+  const size_t row_size = names.size() - cell_index;
+  const bool can_start_row = time_index == 0 && header.id_index < cell_index && row_size > 1;
+  std::vector<std::string_view> time_cells;
+  for (const size_t index : header.time_indexes) {
+    const size_t shifted_index = cell_index + index - time_index;  // It may wrap around.
+    time_cells.push_back(shifted_index < names.size() ? names[shifted_index] : "");
+  }
   const auto is_letter = [](unsigned char byte) {
     return absl::ascii_isalpha(byte) || !absl::ascii_isascii(byte);
   };
   for (size_t index = name.size() - std::min(name.size(), kMaxTimeSize); index < name.size();
        ++index) {
-    if (!IsTimeCell(name.substr(index))) continue;
+    time_cells.front() = name.substr(index);
+    if (!header.layout->is_time(time_cells)) continue;
     const bool is_numbered_name = std::ranges::any_of(name.substr(0, index), is_letter) &&
                                   std::ranges::all_of(name.substr(index), absl::ascii_isdigit);
     // The row may lack cells, but no tool joins lines with an underscore.
     return !is_numbered_name ||
-           (can_start_row && (row_size > column.cell_index || name[index - 1] != '_'));
+           (can_start_row && (row_size > cell_index || name[index - 1] != '_'));
+  }
+  return false;
+}
+
+bool HasJoinedRow(const CsvHeader& header) {
+  std::vector<std::string_view> names(header.columns.size());
+  for (const CsvColumn& column : header.columns) names[column.cell_index] = column.name;
+  for (size_t index = 0; index < names.size() && !header.time_indexes.empty(); ++index) {
+    if (IsTimeOfJoinedRow(header, names, index)) return true;
   }
   return false;
 }
@@ -78,11 +94,16 @@ RecordReader::RecordReader(std::optional<BatchFormat> format,
       escapes_(escapes),
       can_borrow_input_(encoding == ContentEncoding::kIdentity),
       decoder_(encoding, max_window_size) {
-  if (format_) splitter_.emplace(*format_);
+  if (format_) splitter_.emplace(*format_, *layout_);
 }
 
 // After an oversized record, the buffer has several MiB, which the allocator would retain.
 RecordReader::~RecordReader() { FreeBuffer(buffer_); }
+
+void RecordReader::SetLayout(SharedRecordLayout layout) {
+  layout_ = std::move(layout);
+  if (format_) splitter_.emplace(*format_, *layout_);
+}
 
 void RecordReader::ResumeInput(uint64_t line, std::optional<CsvHeader> csv_header) {
   if (!splitter_) return;  // The other reader has read no record either.
@@ -95,7 +116,7 @@ void RecordReader::ResumeInput(uint64_t line, std::optional<CsvHeader> csv_heade
 }
 
 void RecordReader::SkipThroughLine(uint64_t line) {
-  line_skipper_.emplace(BatchFormat::kNdjson).SetLine(splitter_->GetLine());
+  line_skipper_.emplace(BatchFormat::kNdjson, *layout_).SetLine(splitter_->GetLine());
   last_skipped_line_ = line;
   splitter_->SetLine(line);
 }
@@ -159,10 +180,7 @@ StatusOr<bool> RecordReader::SplitEvent(Record& record) {
     has_csv_row_ |= *is_event;
     if (*is_event) return true;
   }
-  if (is_at_end_ && csv_header_ && !has_csv_row_ && !key_names_ &&
-      std::ranges::any_of(csv_header_->columns, [&](const CsvColumn& column) {
-        return IsTimeOfJoinedRow(*csv_header_, column);
-      })) {
+  if (is_at_end_ && csv_header_ && !has_csv_row_ && HasJoinedRow(*csv_header_)) {
     failed_line_ = 1;
     return absl::InvalidArgumentError(
         "line 1: the CSV has no row, but its header contains a time; put each row on its own line");
@@ -219,9 +237,10 @@ std::string RecordReader::TakeRetainedText() {
 }
 
 size_t RecordReader::GetMemorySize() const {
-  const size_t header_size = csv_header_ ? 2 * csv_header_->text.size() +
-                                               csv_header_->columns.capacity() * sizeof(CsvColumn)
-                                         : 0;
+  const size_t header_size =
+      csv_header_ ? 3 * csv_header_->text.size() +
+                        csv_header_->columns.capacity() * (sizeof(CsvColumn) + sizeof(std::string))
+                  : 0;
   return decoder_.GetMemorySize() + buffer_.capacity() + header_size + csv_cells_.GetMemorySize();
 }
 
@@ -232,7 +251,7 @@ void RecordReader::DetectFormat() {
   format_ = first == text_.end() || *first == '{' ? BatchFormat::kNdjson
             : *first == '['                       ? BatchFormat::kJson
                                                   : BatchFormat::kCsv;
-  splitter_.emplace(*format_);
+  splitter_.emplace(*format_, *layout_);
 }
 
 StatusOr<bool> RecordReader::ClassifyCsvRecord(Record& record) {
@@ -251,7 +270,7 @@ StatusOr<bool> RecordReader::ClassifyCsvRecord(Record& record) {
     ASSIGN_OR_RETURN(declared_delimiter_, ParseDelimiterLine(record.text));
     if (declared_delimiter_) return false;
   }
-  ASSIGN_OR_RETURN(csv_header_, ParseCsvHeader(record.text, declared_delimiter_, key_names_));
+  ASSIGN_OR_RETURN(csv_header_, ParseCsvHeader(record.text, declared_delimiter_, layout_));
   csv_header_->line_count = record.line_count;
   if (record.line_count > 1) {
     RETURN_IF_ERROR(CheckSingleCsvRow(record.text, *csv_header_, /*cells=*/{}));

@@ -27,7 +27,7 @@ class RecordReader {
   ~RecordReader();
 
   // Call these before the first input.
-  void SetCsvKeyNames(std::optional<CsvKeyNames> names) { key_names_ = std::move(names); }
+  void SetLayout(SharedRecordLayout layout);
   // The input continues one of which another reader has read the records before line.
   void ResumeInput(uint64_t line, std::optional<CsvHeader> csv_header);
   // After ResumeInput with a CSV header: discards the text up to the end of line, which is not
@@ -91,6 +91,7 @@ class RecordReader {
   Status CheckMultilineRow(const Record& record) const;
 
   std::optional<BatchFormat> format_;
+  SharedRecordLayout layout_ = GetNativeLayout();
   CsvEscapes escapes_;
   bool can_borrow_input_;
   bool should_retain_text_ = false;
@@ -107,7 +108,6 @@ class RecordReader {
   std::optional<uint64_t> failed_line_;
   std::optional<RecordSplitter> splitter_;
   std::optional<char> declared_delimiter_;
-  std::optional<CsvKeyNames> key_names_;
   std::optional<CsvHeader> csv_header_;
   bool has_csv_row_ = false;
   CsvCells csv_cells_;

@@ -40,7 +40,8 @@ StatusOr<bool> RecordSplitter::SplitRecord(std::string_view& text, bool is_last,
                              : is_json                       ? ScanJsonValue(text)
                              : has_csv_escapes_              ? ScanEscapedCsvRow(text)
                                                              : ScanCsvRow(text);
-  if (is_json) inner_event_finder_.AddText(text.substr(start_offset, scan_.offset - start_offset));
+  if (is_json)
+    inner_event_finder_.AddText(text.substr(start_offset, scan_.offset - start_offset), *layout_);
   if (!is_terminated && is_last) {
     RETURN_IF_ERROR(CheckUnterminatedRecord(text));
   } else if (!is_terminated) {

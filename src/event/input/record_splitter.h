@@ -11,7 +11,9 @@ namespace waybill {
 // brackets. It reads each byte once, and its results do not depend on the sizes of the chunks.
 class RecordSplitter {
  public:
-  explicit RecordSplitter(BatchFormat format) : format_(format) {}
+  // layout must outlive it.
+  RecordSplitter(BatchFormat format, const RecordLayout& layout)
+      : format_(format), layout_(&layout) {}
 
   // Removes the next record from text, or returns false if text has no complete one. The next call
   // must start with what remains of text, which is at most kMaxExportedEventSize bytes after a
@@ -67,6 +69,7 @@ class RecordSplitter {
   void CountLineEnds(std::string_view text);
 
   BatchFormat format_;
+  const RecordLayout* layout_;
   char csv_delimiter_ = 0;
   bool has_csv_escapes_ = false;
   size_t removed_size_ = 0;

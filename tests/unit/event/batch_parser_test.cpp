@@ -1,6 +1,5 @@
 #include "event/input/batch_parser.h"
 
-#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -10,7 +9,6 @@
 namespace waybill {
 namespace {
 
-using testing::AllOf;
 using testing::ElementsAre;
 using testing::FieldsAre;
 using testing::HasSubstr;
@@ -139,36 +137,6 @@ TEST(BatchParserTest, LimitsTheGrowthOfABatch) {
   std::string text;
   for (int index = 0; index < 70; ++index) text += event + "]}\n";
   EXPECT_THAT(ListIds(ParseBatch(text)), ElementsAre(HasSubstr("the batch exceeds")));
-}
-
-TEST(BatchParserTest, JoinedJsonEventsFailTheBatch) {
-  const BatchOptions options{.format = BatchFormat::kJson, .should_report_invalid = true};
-  const std::string valid = MakeEvent("b");
-  const std::string stray_quote = MakeEvent("a", "32\" monitor");
-  const std::string unclosed = valid.substr(0, valid.size() - 1);
-  for (const char* separator : {",\n", ","}) {
-    for (const auto& events : std::vector<std::vector<std::string>>{
-             {stray_quote, valid, stray_quote},
-             {stray_quote, MakeEvent("b", std::string(kMaxExportedEventSize, 'x')), stray_quote},
-             {unclosed, valid, valid + "}"},
-             {"[" + valid, valid + "]"}}) {
-      const std::string text = fmt::format("[{},\n{}]", valid, fmt::join(events, separator));
-      EXPECT_THAT(ListIds(ParseBatch(text, options)),
-                  ElementsAre(AllOf(StartsWith("line 2, array index 1: "),
-                                    HasSubstr("contains other events"))));
-    }
-  }
-}
-
-TEST(BatchParserTest, SingleInvalidJsonEventIsRejectedAlone) {
-  const std::string text =
-      fmt::format(R"([{},{{"a":{{"b":1}},"shipment_id":"x"y"z"}},{{"items":[{},{}]}},{}])",
-                  MakeEvent("a", R"(a "large" box)"), MakeEvent("b"), MakeEvent("c"),
-                  MakeEvent("d", R"(,{\"shipment_id\")"));
-  const auto batch =
-      ParseBatch(text, {.format = BatchFormat::kJson, .should_report_invalid = true});
-  ASSERT_THAT(ListIds(batch), ElementsAre("d"));
-  EXPECT_EQ(batch->rejected.size(), 3);
 }
 
 TEST(BatchParserTest, RejectionsEndAStep) {

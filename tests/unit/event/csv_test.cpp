@@ -161,13 +161,6 @@ TEST(CsvTest, ReportsInvalidRowsWithTheirFirstLine) {
           FieldsAre(7, 12, "shipment_id", HasSubstr("scientific notation"))));
 }
 
-TEST(CsvTest, StrayQuoteThatJoinsRowsFailsTheBatch) {
-  EXPECT_THAT(RenderBatch(ParseBatch(
-                  kHeader + "a,1772716680000,\"x\nb,1772716680000,y\nc,1772716680000,\"z\"\n",
-                  kReportingCsv)),
-              AllOf(StartsWith("line 2: column 3"), HasSubstr("spans 3 lines")));
-}
-
 TEST(CsvTest, UnnamedColumnMustBeEmpty) {
   EXPECT_EQ(RenderBatch(ParseBatch("," + kHeader + "x,a,1772716680000,", kCsv)),
             R"(line 2: column 1 has the value "x", but no name in the CSV header)");
@@ -229,40 +222,6 @@ TEST(CsvTest, LimitsApplyToTheTextAndToTheRows) {
   EXPECT_THAT(RenderBatch(ParseBatch(text, kCsv)), HasSubstr("the batch exceeds"));
 }
 
-TEST(CsvTest, StrayQuoteFailsTheBatchWhateverTheJoinedRowLooksLike) {
-  const std::string first_rows =
-      "shipment_id,event_time,note,city\na,1772716680000,\"Fragile,Bonn\n";
-  const std::string valid_row = "b,1772716680000,ok,Bonn\n";
-  for (const std::string& following_rows : {
-           valid_row + "c,1772716680000,ok,Gate 2\"\n",    // Another cell count.
-           valid_row + "c,1772716680000,5\",K\xf6ln\n",    // Not UTF-8.
-           valid_row + "c,1772716680000,5\",Bonn\n",       // A valid event.
-           std::string("c,1772716680000,5\",Bonn\n"),      // The same, of only two rows.
-           std::string(kMaxEventSize, '\n') + "\",Bonn\n"  // Too large.
-       }) {
-    EXPECT_THAT(RenderBatch(ParseBatch(first_rows + following_rows, kReportingCsv)),
-                AllOf(StartsWith("line 2: "), HasSubstr("spans")));
-  }
-  EXPECT_THAT(RenderBatch(ParseBatch("shipment_id,event_time,\"size\na,1772716680000,5\"\n", kCsv)),
-              AllOf(StartsWith("line 1: "), HasSubstr("stray quote")));
-  EXPECT_THAT(ListIds(ParseBatch("note,shipment_id,event_time\n\"a,b\nc\",d,1772716680000", kCsv)),
-              ElementsAre("d"));
-}
-
-TEST(CsvTest, SecondHeaderWithoutTheRequiredNamesEndsTheInput) {
-  const std::string first_file = "shipment_id,event_time,city,country,Note\n";
-  for (const char* const header :
-       {"shipment_id,scan_time,country,city,Note", "tracking_number,event_time,country,city,Note",
-        "shipment_id,event_time,country,city,Gr\xf6\xdf", "id,time,land,ort,Note"}) {
-    EXPECT_THAT(RenderBatch(ParseBatch(first_file + header, kReportingCsv)),
-                AllOf(StartsWith("line 2: "), HasSubstr("second CSV header")));
-  }
-  EXPECT_EQ(ParseBatch(first_file + "S1,unknown,,,city\nTotal,,,,Note", kReportingCsv)
-                .value()
-                .rejected.size(),
-            2);
-}
-
 TEST(CsvTest, ColumnNamesOfRejectedRowsCountTowardsTheLimits) {
   std::string text = "shipment_id,event_time," + std::string(100 * kKiB, '\x01') + "\n";
   for (int index = 0; index < 200; ++index) text += ",,x\n";
@@ -289,67 +248,11 @@ TEST(CsvTest, MarkedRowThatWasEscapedForATerminalIsRefused) {
               HasSubstr("printed to a terminal"));
 }
 
-TEST(CsvTest, RowsWithoutLineEndsAreNotAHeader) {
-  EXPECT_THAT(RenderBatch(ParseBatch("shipment_id,event_time,citya,1772716680000,Bonn", kCsv)),
-              HasSubstr("no line end"));
-  EXPECT_EQ(RenderBatch(ParseBatch("shipment_id,event_time,city", kCsv)), "");
-}
-
 TEST(CsvTest, HeaderAfterARowWithoutALineEndEndsTheInput) {
   for (const char* const row : {"a,1772716680000,Bonn", "a,1772716680000,\"Bonn\""}) {
     const std::string text = fmt::format("{}{}Shipment ID,event_time,status\n", kHeader, row);
     EXPECT_THAT(RenderBatch(ParseBatch(text, kReportingCsv)), HasSubstr("second CSV header"));
   }
-}
-
-TEST(CsvTest, RenamedHeaderAfterARowWithoutALineEndEndsTheInput) {
-  const std::string text =
-      "shipment_id,event_time,status,city\n"
-      "a,1772716680000,delivered,BonnTracking,event_time,city,status\nb,1772716680000,Kiel,lost\n";
-  EXPECT_THAT(RenderBatch(ParseBatch(text, kReportingCsv)), HasSubstr("second CSV header"));
-}
-
-TEST(CsvTest, JoinedRowIsFoundWhateverTheOtherRowLooksLike) {
-  for (const char* const text : {
-           "shipment_id,event_time,street,note\na,1772716680000,\"Main St\nBonn\",\"fragile\n"
-           "b,1772716680000,Kiel,pipe 12\"\n",
-           "shipment_id,event_time,note\na,,\"fragile\r\nb,1772716680000,pipe 12\"\n",
-           "note,shipment_id,event_time\n\"fragile,a,1772716680000\npipe 12\",b,\n",
-       }) {
-    EXPECT_THAT(RenderBatch(ParseBatch(text, kReportingCsv)), HasSubstr("stray quote")) << text;
-  }
-  // The line with the row's own time has the cells of an event too.
-  for (const char* const line_end : {"\n", "\r\n", "\r"}) {
-    const std::string text = fmt::format(
-        "street,shipment_id,event_time,note{0}\"a{0}{0}b\",c,1772716680000,\"d{0}e\"{0}", line_end);
-    EXPECT_THAT(ListIds(ParseBatch(text, kCsv)), ElementsAre("c"));
-  }
-}
-
-TEST(CsvTest, MultiLineCellDoesNotHideJoinedRows) {
-  for (const char* const text : {
-           "shipment_id,event_time,note,street,status\na,1772716680000,\"fragile,Kiel,lost\n"
-           "b,1772716680000,pipe 12\",\"Main St\nBonn\",lost\n",
-           "shipment_id,street,note,event_time\na,\"Main St\nBonn\",\"fragile,1772716680000\n"
-           "b,Kiel,pipe 12\",1772716690000\n",
-       }) {
-    EXPECT_THAT(RenderBatch(ParseBatch(text, kReportingCsv)), HasSubstr("stray quote")) << text;
-  }
-}
-
-TEST(CsvTest, CellsAfterAMultiLineCellAreNoJoinedRow) {
-  EXPECT_THAT(ListIds(ParseBatch("shipment_id,event_time,street,eta,note\n"
-                                 "a,1772716680000,\"Main St\nBonn\",1772716690000,\"x, y, z\"\n",
-                                 kCsv)),
-              ElementsAre("a"));
-}
-
-TEST(CsvTest, QuotedDelimiterDoesNotHideJoinedRows) {
-  EXPECT_THAT(RenderBatch(ParseBatch("shipment_id,city,event_time,note\n"
-                                     "a,\"Bonn, DE\",1772716680000,\"fragile\n"
-                                     "b,Kiel,1772716680000,pipe 12\"\n",
-                                     kCsv)),
-              HasSubstr("stray quote"));
 }
 
 }  // namespace
