@@ -120,7 +120,7 @@ waybill_add_mutation(no_occupied_ranges replica merge/occupied_ranges.cpp
   "AddBox({entry.visible_range, entry.part.time_range});" "")
 waybill_add_mutation(no_read_erasures replica replica.cpp "part->Pin(erasures)" "part->Pin()")
 waybill_add_mutation(no_read_reorders part erasure_set.cpp
-  "if (entry.order_version >= order_version)" "if (true)")
+  "order_version = std::min(order_version, entry.order_version);" "")
 waybill_add_mutation(no_segment_discard repair erasure_purge.cpp "store.DiscardUsedSegments();" "")
 waybill_add_mutation(skipped_feed_version replica change_service.cpp
   "position.version().commit_version() + 1" "position.version().commit_version() + 2")

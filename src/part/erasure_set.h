@@ -4,6 +4,8 @@
 #include <absl/functional/function_ref.h>
 
 #include <memory>
+#include <span>
+#include <utility>
 #include <vector>
 
 #include "event/erasure.h"
@@ -19,21 +21,9 @@ inline constexpr int64_t kErasureExpiryDelayUs = 7 * kMicrosecondsPerDay;
 
 inline bool HasErasureRows(const PartInfo& part) { return part.time_range.Contains(kErasureTime); }
 
-// The erasures of one part, in 58 bytes each.
+// The erasures of one part, in about 50 bytes each. Every search bisects them.
 class ErasureRun {
  public:
-  struct Entry {
-    static constexpr int64_t kNoReorder = INT64_MAX;
-
-    bool IsReorder() const { return order_version != kNoReorder; }
-
-    uint64_t hash = 0;
-    TimeRange time_range;
-    Fingerprint key;  // Of the event's row, or else of the shipment_id, whose hash may be shared.
-    uint64_t commit_version = 0;
-    int64_t order_version = kNoReorder;
-  };
-
   class Builder {
    public:
     // Ignores a row that is not an erasure. The rows may be in any order.
@@ -47,9 +37,41 @@ class ErasureRun {
  private:
   friend class ErasureSet;
 
-  std::vector<Entry> entries_;  // By hash, and then by time_range.last.
+  using Position = std::pair<uint64_t, int64_t>;  // A shipment's hash and a time.
+
+  // A retraction or a reorder.
+  struct EventEntry {
+    Position position;
+    Fingerprint event_digest;
+    uint64_t commit_version = 0;
+    int64_t order_version = 0;
+  };
+
+  struct RangeEntry {
+    uint64_t hash = 0;
+    TimeRange time_range;
+    Fingerprint shipment_digest;  // Of the shipment_id, whose hash may be shared.
+    uint64_t commit_version = 0;
+    // The sorted entries are an interval tree, in which the middle one of a span is its root.
+    Position max_subtree_end;
+  };
+
+  // Sets max_subtree_end in each of entries, and returns that of their root.
+  static Position BuildIntervalTree(std::span<RangeEntry> entries);
+  // Visits the entries that start at or before max_start and end at or after min_end, until
+  // is_match returns true.
+  static bool FindRange(std::span<const RangeEntry> entries, Position max_start, Position min_end,
+                        absl::FunctionRef<bool(const RangeEntry&)> is_match);
+  // Whether one kErase row contains all of time_range.
+  bool ErasesTimes(std::string_view shipment_id, uint64_t hash, TimeRange time_range,
+                   VersionRange versions) const;
+
+  // Both by position, and then by event_digest.
+  std::vector<EventEntry> retractions_;
+  std::vector<EventEntry> reorders_;
+  std::vector<RangeEntry> ranges_;  // By hash, and then by time_range.first.
   std::vector<FilterBucket> hash_filter_;
-  // The hulls over entries_.
+  // The hulls over all entries.
   TimeRange time_range_ = TimeRange::MakeEmpty();
   VersionRange commit_versions_ = VersionRange::MakeEmpty();
   int64_t min_last_time_us_ = TimeRange().last;
@@ -76,13 +98,19 @@ class ErasureSet {
   uint64_t ComputeOrderVersion(const StampedRow& row, VersionRange versions = {}) const;
   // Returns false only if no event within both ranges is covered or reordered.
   bool MayCover(HashRange hash_range, TimeRange time_range, VersionRange versions = {}) const;
-  // The tie breakers of the retracted events with hash and time_us.
-  std::vector<Fingerprint> ListRetractions(std::string_view shipment_id, int64_t time_us) const;
+  // Returns true only if every row of the shipment within time_range is covered.
+  bool CoversTimes(std::string_view shipment_id, uint64_t hash, TimeRange time_range,
+                   VersionRange versions = {}) const;
+  // The lowest max_count tie breakers of the shipment's retracted events with time_us, sorted. A
+  // reorder of such an event shows as the zero digest.
+  std::vector<Fingerprint> ListRetractions(std::string_view shipment_id, int64_t time_us,
+                                           size_t max_count = SIZE_MAX) const;
 
  private:
-  // Stops, and returns true, when is_match does.
-  bool FindEntry(uint64_t hash, int64_t time_us, VersionRange versions,
-                 absl::FunctionRef<bool(const ErasureRun::Entry&)> is_match) const;
+  // Visits the runs that may have an entry with hash within both ranges, until is_match returns
+  // true.
+  bool FindRun(uint64_t hash, TimeRange time_range, VersionRange versions,
+               absl::FunctionRef<bool(const ErasureRun&)> is_match) const;
 
   // A copy of the hulls of a run, so that a search touches few of the runs themselves.
   struct RunBounds {

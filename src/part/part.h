@@ -44,10 +44,14 @@ struct ShipmentScan {
   std::optional<TimelineKey> start;
   // If it is set, the scan reads no filter or index page.
   std::optional<BlockAddress> block;
+  // If it is set, the scan may omit the rows that these cover.
+  const PartErasures* erasures = nullptr;
 };
 
 // Receives rows that are valid only during the call. Returns false to end the scan.
 using RowVisitor = absl::FunctionRef<bool(const StampedRow&)>;
+// The visit_erased_row of a scan whose work has no budget.
+inline constexpr auto kSkipErasedRow = [](const StampedRow&) { return true; };
 
 // Thread-safe. A memory-backed part never blocks.
 class Part {
@@ -125,8 +129,10 @@ struct VisiblePart {
   // ScanParts and ScanShipment apply them. So does a ColumnScanner that has them.
   PartErasures erasures;
 
-  // As Part::ScanShipment, for the rows that are visible and not erased.
-  Status ScanShipment(const ShipmentScan& scan, ReadMode mode, RowVisitor visitor) const;
+  // As Part::ScanShipment, for the rows that are visible and not erased. Each other row that it has
+  // decoded goes to visit_erased_row. It reads no block that lies within an erased time range.
+  Status ScanShipment(const ShipmentScan& scan, ReadMode mode, RowVisitor visitor,
+                      RowVisitor visit_erased_row = kSkipErasedRow) const;
   // The digest of the stamps of the visible rows that are not below cutoff_us. Its sum over the
   // inputs of a merge equals its sum over the outputs. Blocks, and decodes the rows unless all of
   // them count.

@@ -14,8 +14,10 @@ namespace waybill {
 
 // Visits the visible rows of parts within hash_range, in row order. If after is set, the scan
 // starts with the first greater row. Blocks. If reading a part fails, failed_part is set to its id.
+// The erased rows go to visit_erased_row instead.
 Status ScanParts(std::span<const VisiblePart> parts, HashRange hash_range,
-                 std::optional<RowView> after, RowVisitor visitor, PartId& failed_part);
+                 std::optional<RowView> after, RowVisitor visitor, PartId& failed_part,
+                 RowVisitor visit_erased_row = kSkipErasedRow);
 
 struct MergeOutputFile {
   PartId id;

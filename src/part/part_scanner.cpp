@@ -40,7 +40,7 @@ class PartScanner {
                                   kMaxReadAheadBytes)),
         losers_(inputs_.size()) {}
 
-  Status VisitRows(RowVisitor visitor, PartId& failed_part) {
+  Status VisitRows(RowVisitor visitor, RowVisitor visit_erased_row, PartId& failed_part) {
     for (Key winner = BuildSubtree(1);; winner = ReplayMatches(winner.input_index)) {
       ScanInput& input = inputs_[winner.input_index];
       if (input.state == InputState::kFinished) return OkStatus();
@@ -49,9 +49,10 @@ class PartScanner {
         // With hundreds of inputs, a block has left the cache before its next row is due.
         if (input.rows.size() > 2) PrefetchRow(input.rows[2]);
         const PartErasures* const erasures = input.erasures;
-        const bool should_continue =
-            erasures == nullptr ? visitor(row)
-                                : erasures->CoversRow(row) || visitor(erasures->ReorderRow(row));
+        const bool should_continue = erasures == nullptr ? visitor(row)
+                                     : erasures->CoversRow(row)
+                                         ? visit_erased_row(row)
+                                         : visitor(erasures->ReorderRow(row));
         if (!should_continue) return OkStatus();
         input.rows = input.rows.subspan(1);
         if (!input.rows.empty()) continue;
@@ -129,7 +130,8 @@ class PartScanner {
 }  // namespace
 
 Status ScanParts(std::span<const VisiblePart> parts, HashRange hash_range,
-                 std::optional<RowView> after, RowVisitor visitor, PartId& failed_part) {
+                 std::optional<RowView> after, RowVisitor visitor, PartId& failed_part,
+                 RowVisitor visit_erased_row) {
   // A copy, because the visitor may overwrite the caller's cursor before an input is opened.
   std::string after_bytes;
   if (after) {
@@ -147,7 +149,7 @@ Status ScanParts(std::span<const VisiblePart> parts, HashRange hash_range,
     inputs.push_back({part.get(), may_have_erased_rows ? &erasures : nullptr, range});
   }
   if (inputs.empty()) return OkStatus();
-  return PartScanner(std::move(inputs), after).VisitRows(visitor, failed_part);
+  return PartScanner(std::move(inputs), after).VisitRows(visitor, visit_erased_row, failed_part);
 }
 
 }  // namespace waybill

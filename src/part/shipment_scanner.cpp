@@ -32,9 +32,17 @@ class ShipmentScanner {
     if (scan_.start) RETURN_IF_ERROR(SkipToStart(selected));
     for (size_t index = 0; index < selected.size() && !is_stopped_; ++index) {
       const Entry& entry = GetInScanOrder(selected, index);
-      if (entry.bounds.time_range.Overlaps(scan_.time_range)) RETURN_IF_ERROR(ScanEntry(entry));
+      if (MayHaveRows(entry.bounds.time_range)) RETURN_IF_ERROR(ScanEntry(entry));
     }
     return OkStatus();
+  }
+
+  bool MayHaveRows(TimeRange time_range) const {
+    time_range = time_range.Intersect(scan_.time_range);
+    const PartErasures* const erasures = scan_.erasures;
+    return !time_range.IsEmpty() &&
+           (erasures == nullptr || !erasures->set->CoversTimes(scan_.shipment_id, scan_.hash,
+                                                               time_range, erasures->versions));
   }
 
   // Bisects the entries that have only rows of the start key's time, and drops those that precede
@@ -130,12 +138,14 @@ Status Part::ScanShipment(const ShipmentScan& scan, ReadMode mode, RowVisitor vi
   return source_.AnnotateError(ShipmentScanner(source_, scan, mode, visitor).ScanPart());
 }
 
-Status VisiblePart::ScanShipment(const ShipmentScan& scan, ReadMode mode,
-                                 RowVisitor visitor) const {
+Status VisiblePart::ScanShipment(const ShipmentScan& scan, ReadMode mode, RowVisitor visitor,
+                                 RowVisitor visit_erased_row) const {
   if (!visible_range.Contains(scan.hash)) return OkStatus();
   if (!erasures) return part->ScanShipment(scan, mode, visitor);
-  return part->ScanShipment(scan, mode, [&](const StampedRow& row) {
-    return erasures.CoversRow(row) || visitor(erasures.ReorderRow(row));
+  ShipmentScan unerased_scan = scan;
+  unerased_scan.erasures = &erasures;
+  return part->ScanShipment(unerased_scan, mode, [&](const StampedRow& row) {
+    return erasures.CoversRow(row) ? visit_erased_row(row) : visitor(erasures.ReorderRow(row));
   });
 }
 

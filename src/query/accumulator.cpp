@@ -1,5 +1,7 @@
 #include "query/accumulator.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -12,6 +14,9 @@ namespace {
 
 // In the order of proto::AggregateFunction.
 constexpr std::array<std::string_view, 5> kFunctionNames = {"count", "sum", "min", "max", "avg"};
+
+// An extreme that exceeds a value by more is parsed once for a batch, not for each value.
+constexpr size_t kMaxReparsedBytes = 128;
 
 bool IsNumberOrString(std::string_view json_cell) {
   const JsonType type = GetJsonType(json_cell);
@@ -87,6 +92,7 @@ Status Accumulator::AddBatch(ColumnBatch& batch, const RowSelection& rows,
     for (const uint32_t group_id : group_ids) ++counts_[group_id];
     return OkStatus();
   }
+  const absl::Cleanup free_extremes = [this] { parsed_extremes_.clear(); };
   if (reader_->IsFlexible() && (HasSums() || HasExtremes())) {
     reader_->LoadColumns(batch, rows);
     for (size_t index = 0; index < rows.size(); ++index) {
@@ -160,13 +166,28 @@ void Accumulator::AddCell(uint32_t group_id, std::string_view cell, uint64_t val
   if (!HasExtremes()) return;
   std::string& extreme = extreme_cells_[group_id];
   if (!is_first) {
-    const auto order = reader_->HasValueOrder() ? CompareByValue(cell, extreme)
-                                                : CompareCells(reader_->GetKind(), cell, extreme);
+    const std::strong_ordering order = CompareWithExtreme(group_id, cell);
     if (aggregate_.function() == proto::AGGREGATE_FUNCTION_MIN ? order >= 0 : order <= 0) return;
   }
   const size_t old_capacity = extreme.capacity();
   extreme = cell;
   allocated_bytes_ += extreme.capacity() - old_capacity;
+  parsed_extremes_.erase(group_id);
+}
+
+std::strong_ordering Accumulator::CompareWithExtreme(uint32_t group_id, std::string_view cell) {
+  const std::string& extreme = extreme_cells_[group_id];
+  if (reader_->GetKind() != FieldKind::kExtra ||
+      extreme.size() <= cell.size() + kMaxReparsedBytes) {
+    return reader_->HasValueOrder() ? CompareByValue(cell, extreme)
+                                    : CompareCells(reader_->GetKind(), cell, extreme);
+  }
+  auto parsed = parsed_extremes_.find(group_id);
+  if (parsed == parsed_extremes_.end()) {
+    parsed = parsed_extremes_.emplace(group_id, ParsedValue::FromCell(extreme)).first;
+  }
+  return reader_->HasValueOrder() ? CompareByValue(cell, parsed->second)
+                                  : CompareJsonCells(cell, parsed->second.cell);
 }
 
 Status Accumulator::AddMessage(uint32_t group_id, const proto::PartialAggregate& message) {
@@ -176,6 +197,7 @@ Status Accumulator::AddMessage(uint32_t group_id, const proto::PartialAggregate&
     time_kinds_[group_id] |= message.time_kinds();
   }
   AddCell(group_id, message.extreme_cell(), message.value_count());
+  parsed_extremes_.clear();
   if (!HasSums()) return OkStatus();
   if (HasDecimalSums()) {
     const auto allocated_bytes = decimal_sums_[group_id].AddPartialSum(message.decimal_sum());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -9,6 +10,7 @@
 #include "query/decimal_sum.h"
 #include "query/exact_sum.h"
 #include "query/field.h"
+#include "query/value_order.h"
 
 namespace waybill {
 
@@ -51,6 +53,7 @@ class Accumulator {
                     std::span<const uint32_t> group_ids);
   void AddCells(StringColumn column, const RowSelection& rows, std::span<const uint32_t> group_ids);
   void AddCell(uint32_t group_id, std::string_view cell, uint64_t value_count);
+  std::strong_ordering CompareWithExtreme(uint32_t group_id, std::string_view cell);
   Status CheckTimeKinds(uint8_t time_kinds) const;
   Status MakeNotationError(std::string_view cell) const;
   Status MakeOverflowError() const;
@@ -64,6 +67,8 @@ class Accumulator {
   size_t allocated_bytes_ = 0;       // By the elements of those three vectors.
   std::vector<uint8_t> time_kinds_;  // As in proto::PartialAggregate.
   std::string number_buffer_;
+  // The long extremes by their group. Outside a call it is empty, so that it needs no budget.
+  std::map<uint32_t, ParsedValue> parsed_extremes_;
 };
 
 }  // namespace waybill

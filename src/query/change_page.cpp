@@ -10,7 +10,7 @@
 namespace waybill {
 namespace {
 
-// Bounds the work of a page whose parts have mostly older rows.
+// Bounds the work of a page whose parts have mostly older or erased rows.
 constexpr size_t kMaxExaminedBytes = 32 * kMiB;
 
 struct ChangeKey {
@@ -33,14 +33,19 @@ class ChangeCollector {
     tie_detector_ = TieCrossingDetector(FromProto(scan.after->returned_ties()));
   }
 
-  // Returns false once the page has ended.
-  bool AddRow(const StampedRow& row) {
+  // Both return false once the page has ended.
+  bool ExamineRow(RowView row) {
     if (row.GetHash() != hash_) {
       if (!FinishHash()) return false;
       hash_ = row.GetHash();
       if (examined_bytes_ >= kMaxExaminedBytes) return EndPage();
     }
     examined_bytes_ += row.GetBytes().size();
+    return true;
+  }
+
+  bool AddRow(const StampedRow& row) {
+    if (!ExamineRow(row)) return false;
     if (!scan_.commit_versions.Contains(row.stamp.commit_version) ||
         !(IsErasureRow(row) || scan_.rows.time_range.Contains(row.GetTime()))) {
       return true;
@@ -159,8 +164,9 @@ class ChangeCollector {
 StatusOr<ChangePage> ReadChangePage(const ChangeScan& scan, PartId& failed_part) {
   ChangeCollector collector(scan);
   const auto add_row = [&collector](const StampedRow& row) { return collector.AddRow(row); };
-  RETURN_IF_ERROR(
-      ScanParts(scan.rows.parts, scan.rows.hash_range, std::nullopt, add_row, failed_part));
+  const auto examine_row = [&collector](RowView row) { return collector.ExamineRow(row); };
+  RETURN_IF_ERROR(ScanParts(scan.rows.parts, scan.rows.hash_range, std::nullopt, add_row,
+                            failed_part, examine_row));
   return collector.FinishPage();
 }
 

@@ -42,7 +42,9 @@ void TieCrossingDetector::AddTie(RowView row, uint64_t order_version, bool is_sk
     skipped_.AddRow(row, order_version);
   }
   if (!std::exchange(has_tie_, true) && erasures != nullptr) {
-    retracted_ties_ = erasures->ListRetractions(row.GetShipmentId(), row.GetTime());
+    // One more shows that there are too many, and another may be the zero digest.
+    retracted_ties_ =
+        erasures->ListRetractions(row.GetShipmentId(), row.GetTime(), kMaxSubsetSearchSize + 2);
     has_reorder_ = std::erase(retracted_ties_, Fingerprint{}) > 0;
   }
 }

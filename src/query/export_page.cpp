@@ -11,7 +11,7 @@
 namespace waybill {
 namespace {
 
-// Bounds the work of a page whose time range excludes most rows.
+// Bounds the work of a page whose time range, key or erasures exclude most rows.
 constexpr size_t kMaxExaminedBytes = 16 * kMiB;
 // Larger ties get pages of their own.
 constexpr size_t kMaxSortedTieBytes = kMiB;
@@ -23,7 +23,7 @@ class PageBuilder {
       : time_range_(time_range), has_timeline_order_(has_timeline_order), key_filter_(key_filter) {}
 
   // Returns false once the page has ended.
-  bool AddRow(const StampedRow& row) {
+  bool AddRow(const StampedRow& row, bool is_erased) {
     if (!ties_.empty() && !IsTie(row, GetRow(ties_.front()))) {
       SortTies();
       if (!page_.resume_row.empty()) return false;
@@ -35,7 +35,8 @@ class PageBuilder {
       page_.resume_tie.emplace();
       return false;
     }
-    if (time_range_.Contains(row.GetTime()) && (!key_filter_ || key_filter_->AcceptsRow(row))) {
+    const bool is_in_time_range = time_range_.Contains(row.GetTime());
+    if (is_in_time_range && !is_erased && (!key_filter_ || key_filter_->AcceptsRow(row))) {
       if (has_timeline_order_)
         ties_.push_back({int64_t(row.stamp.order_version), page_.rows.size()});
       page_.rows += row.GetBytes();
@@ -43,7 +44,10 @@ class PageBuilder {
     examined_bytes_ += row.GetBytes().size();
     if (page_.rows.size() < kExportPageBytes && examined_bytes_ < kMaxExaminedBytes) return true;
     page_.resume_row = row.GetBytes();
-    return !ties_.empty();
+    if (!ties_.empty()) return true;
+    // The next page would skip the ties of row, and a later one may be selected.
+    if (has_timeline_order_ && is_in_time_range) page_.resume_tie.emplace();
+    return false;
   }
 
   ExportPage FinishPage() {
@@ -85,13 +89,16 @@ StatusOr<std::vector<TimelinePosition>> ListPositions(const ShipmentLookup& look
                                                       ReadContext& context) {
   const ShipmentScan scan{lookup.shipment_id, lookup.hash, lookup.time_range};
   std::vector<TimelinePosition> positions;
+  const auto charge_row = [&](RowView row) { return context.ChargeRow(row.GetBytes().size()); };
   const auto add_row = [&](const StampedRow& row) {
+    if (!charge_row(row)) return false;
     if (lookup.key_filter && !lookup.key_filter->AcceptsRow(row)) return true;
     positions.push_back(TimelinePosition::FromRow(row, row.stamp.order_version));
     return true;
   };
   for (const VisiblePart& part : lookup.parts) {
-    Status status = part.ScanShipment(scan, context.GetMode(), add_row);
+    Status status = part.ScanShipment(scan, context.GetMode(), add_row, charge_row);
+    if (context.IsExhausted()) return MakeWouldBlockError();
     if (status.ok()) continue;
     context.failed_part = part.part->GetInfo().id;
     return status;
@@ -191,10 +198,13 @@ StatusOr<ExportPage> ReadExportPage(const RangeScan& scan, const proto::ExportRe
 
   PageBuilder builder(scan.time_range, request.has_timeline_order(), key_filter.get());
   const bool should_skip_ties = after && request.has_timeline_order();
-  const auto add_row = [&](const StampedRow& row) {
-    return (should_skip_ties && IsTie(row, *after)) || builder.AddRow(row);
+  const auto make_visitor = [&](bool is_erased) {
+    return [&, is_erased](const StampedRow& row) {
+      return (should_skip_ties && IsTie(row, *after)) || builder.AddRow(row, is_erased);
+    };
   };
-  RETURN_IF_ERROR(ScanParts(scan.parts, scan.hash_range, after, add_row, context.failed_part));
+  RETURN_IF_ERROR(ScanParts(scan.parts, scan.hash_range, after, make_visitor(/*is_erased=*/false),
+                            context.failed_part, make_visitor(/*is_erased=*/true)));
   return builder.FinishPage();
 }
 

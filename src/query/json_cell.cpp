@@ -18,19 +18,24 @@ Decimal ParseDecimal(std::string_view cell) {
   return NormalizeNumber(ParseJsonNumber(cell).value_or(JsonNumber()));
 }
 
-std::strong_ordering CompareNumbers(std::string_view left, std::string_view right) {
+std::strong_ordering CompareDecimals(const Decimal& left, const Decimal& right) {
+  if (left.is_negative != right.is_negative) return right.is_negative <=> left.is_negative;
+  const auto get_key = [](const Decimal& decimal) {
+    return std::tuple(!decimal.digits.empty(), decimal.point_index,
+                      std::string_view(decimal.digits));
+  };
+  const auto order = get_key(left) <=> get_key(right);
+  return left.is_negative ? 0 <=> order : order;
+}
+
+template <typename DecimalGetter>
+std::strong_ordering CompareNumbers(std::string_view left, double right_number,
+                                    DecimalGetter get_right_decimal) {
   // Rounding is monotonic, so the digits decide only between equal doubles.
   const double left_number = ConvertJsonCellToDouble(left);
-  const double right_number = ConvertJsonCellToDouble(right);
   if (left_number < right_number) return std::strong_ordering::less;
   if (left_number > right_number) return std::strong_ordering::greater;
-
-  const Decimal first = ParseDecimal(left);
-  const Decimal second = ParseDecimal(right);
-  if (first.is_negative != second.is_negative) return second.is_negative <=> first.is_negative;
-  const auto order = std::tuple(!first.digits.empty(), first.point_index, first.digits) <=>
-                     std::tuple(!second.digits.empty(), second.point_index, second.digits);
-  return first.is_negative ? 0 <=> order : order;
+  return CompareDecimals(ParseDecimal(left), get_right_decimal());
 }
 
 }  // namespace
@@ -125,11 +130,35 @@ std::strong_ordering CompareJsonCells(std::string_view left, std::string_view ri
   if (left == right) return std::strong_ordering::equal;
   const JsonType type = GetJsonType(left);
   if (type != GetJsonType(right)) return type <=> GetJsonType(right);
-  if (type == JsonType::kNumber) return CompareNumbers(left, right);
+  if (type == JsonType::kNumber) {
+    return CompareNumbers(left, ConvertJsonCellToDouble(right),
+                          [right] { return ParseDecimal(right); });
+  }
   if (type != JsonType::kString) return left <=> right;
   std::string left_buffer;
   std::string right_buffer;
   return UnquoteString(left, left_buffer) <=> UnquoteString(right, right_buffer);
+}
+
+ParsedJsonCell::ParsedJsonCell(std::string_view cell)
+    : type_(GetJsonType(cell)), number_(ConvertJsonCellToDouble(cell)) {
+  std::string buffer;
+  if (type_ == JsonType::kNumber) {
+    decimal_ = ParseDecimal(cell);
+  } else {
+    text_ = type_ == JsonType::kString ? UnquoteString(cell, buffer) : cell;
+  }
+}
+
+std::strong_ordering CompareJsonCells(std::string_view left, const ParsedJsonCell& right) {
+  const JsonType type = GetJsonType(left);
+  if (type != right.type_) return type <=> right.type_;
+  if (type == JsonType::kNumber) {
+    return CompareNumbers(left, right.number_,
+                          [&right]() -> const Decimal& { return right.decimal_; });
+  }
+  std::string buffer;
+  return (type == JsonType::kString ? UnquoteString(left, buffer) : left) <=> right.text_;
 }
 
 double ConvertJsonCellToDouble(std::string_view cell) {

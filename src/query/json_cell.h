@@ -41,6 +41,21 @@ std::string_view FindJsonMember(std::string_view members, std::string_view quote
 // types by their text. Neither cell may be empty.
 std::strong_ordering CompareJsonCells(std::string_view left, std::string_view right);
 
+// A cell that many others are compared with. The time of a comparison does not depend on its size.
+class ParsedJsonCell {
+ public:
+  explicit ParsedJsonCell(std::string_view cell);
+
+  // As CompareJsonCells(left, cell).
+  friend std::strong_ordering CompareJsonCells(std::string_view left, const ParsedJsonCell& right);
+
+ private:
+  JsonType type_;
+  double number_;
+  Decimal decimal_;
+  std::string text_;  // Unquoted for a string, and empty for a number.
+};
+
 // Returns the nearest double, which may be infinite, or NaN if cell is absent or not a number.
 double ConvertJsonCellToDouble(std::string_view cell);
 

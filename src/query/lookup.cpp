@@ -181,9 +181,11 @@ size_t PrefetchBlocks(const ShipmentLookup& lookup, size_t part_index, TimeRange
 // lookup.parts is sorted.
 Status CollectRows(const ShipmentLookup& lookup, ReadContext& context,
                    TimelineCollector& collector) {
+  const auto charge_row = [&](RowView row) { return context.ChargeRow(row.GetBytes().size()); };
   lookup.recent_rows.VisitRows([&](const StampedRow& row) {
+    if (!charge_row(row)) return false;
     if (row.GetShipmentId() == lookup.shipment_id) collector.OfferRow(row);
-    return context.ChargeRow(row.GetBytes().size());
+    return true;
   });
   if (context.IsExhausted()) return MakeWouldBlockError();
   RETURN_IF_ERROR(CheckResultSize(collector.GetByteCount(), context));
@@ -203,10 +205,11 @@ Status CollectRows(const ShipmentLookup& lookup, ReadContext& context,
     if (!part->GetInfo().time_range.Overlaps(scan.time_range)) continue;
     if (!context.ChargePart()) return MakeWouldBlockError();
 
-    Status status = visible.ScanShipment(scan, context.GetMode(), [&](const StampedRow& row) {
-      return context.ChargeRow(row.GetBytes().size()) && collector.OfferRow(row) &&
+    const auto offer_row = [&](const StampedRow& row) {
+      return charge_row(row) && collector.OfferRow(row) &&
              collector.GetByteCount() <= context.max_result_bytes;
-    });
+    };
+    Status status = visible.ScanShipment(scan, context.GetMode(), offer_row, charge_row);
     if (!status.ok()) {
       context.failed_part = part->GetInfo().id;
       return status;

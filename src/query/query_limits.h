@@ -33,6 +33,9 @@ inline constexpr size_t kMaxQueryCallCount = 16;
 inline constexpr size_t kMaxPendingReplyBytes = 96 * kMiB;
 // It leaves half of the background lane to merges and transfers.
 inline constexpr size_t kMaxQueryThreadCount = 8;
+// All queries of a node run on this many threads of that lane at most. Even if their slices do not
+// end, the others remain for the feed, exports and duplicate checks.
+inline constexpr size_t kMaxRunningSliceCount = 12;
 inline constexpr size_t kQueryMemoryBytes = 48 * kMiB;
 
 }  // namespace waybill

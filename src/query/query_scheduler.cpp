@@ -55,8 +55,19 @@ Task<> QueryScheduler::ExecuteSlice(std::shared_ptr<Slice> slice,
     slice->slow_read_time = GetSlowReadTime() - earlier_slow_read_time;
     return has_more;
   };
+  if (running_slice_count_ < kMaxRunningSliceCount) {
+    ++running_slice_count_;
+  } else {
+    co_await waiting_slices_.emplace_back().TakeValue();
+  }
   slice->result.SetValue(
       co_await RunQueryJob(runtime_.workers, Lane::kBackground, std::move(work)));
+  if (waiting_slices_.empty()) {
+    --running_slice_count_;
+  } else {
+    waiting_slices_.front().SetValue(true);
+    waiting_slices_.pop_front();
+  }
   last_progress_time_ = runtime_.clock.GetTime();
   if (slice->is_abandoned) --abandoned_slice_count_;
 }

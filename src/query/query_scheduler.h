@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <list>
 #include <vector>
 
@@ -95,6 +96,8 @@ class QueryScheduler {
   uint64_t expired_count_ = 0;
   TimePoint last_progress_time_;  // When a slice last ended.
   size_t abandoned_slice_count_ = 0;
+  size_t running_slice_count_ = 0;           // Submitted to the lane, also if they are abandoned.
+  std::deque<Future<bool>> waiting_slices_;  // A slice that ends passes its thread to the first.
   TaskScope tasks_;
 };
 

@@ -34,7 +34,7 @@ class ReadContext {
   // MakeWouldBlockError().
   static ReadContext ForEventLoop() { return {ReadMode::kCachedOnly, kEventLoopBudgetBytes}; }
 
-  // From deadline on, no further part can be charged.
+  // From deadline on, no further part can be charged, and few further rows.
   void SetDeadline(const Clock& clock, TimePoint deadline) {
     clock_ = &clock;
     deadline_ = deadline;
@@ -46,7 +46,10 @@ class ReadContext {
     if (clock_ != nullptr && clock_->GetTime() >= deadline_) budget_bytes_ = 0;
     return ChargeBytes(kFixedCostBytes);
   }
-  bool ChargeRow(size_t row_size) { return ChargeBytes(kFixedCostBytes + row_size); }
+  bool ChargeRow(size_t row_size) {
+    if (++row_count_ % kRowsPerDeadlineCheck == 0 && !ChargePart()) return false;
+    return ChargeBytes(kFixedCostBytes + row_size);
+  }
   bool ChargeIndexProbe() { return ChargePart() && ChargeBytes(kIndexProbeCostBytes); }
   bool IsExhausted() const { return budget_bytes_ == 0; }
 
@@ -62,6 +65,7 @@ class ReadContext {
   static constexpr size_t kFixedCostBytes = 256;
 
   static constexpr size_t kIndexProbeCostBytes = 16 * kKiB;
+  static constexpr size_t kRowsPerDeadlineCheck = 4096;
 
   ReadContext(ReadMode mode, size_t budget_bytes) : mode_(mode), budget_bytes_(budget_bytes) {}
 
@@ -72,6 +76,7 @@ class ReadContext {
 
   ReadMode mode_;
   size_t budget_bytes_;
+  size_t row_count_ = 0;
   const Clock* clock_ = nullptr;
   TimePoint deadline_;
 };

@@ -128,11 +128,17 @@ StatusOr<RowFilter::Condition> RowFilter::Condition::Create(const proto::Conditi
 RowFilter::Condition::Condition(Field field, proto::Condition message)
     : reader_(std::move(field)),
       message_(std::move(message)),
-      has_number_(HasNumber(GetKind(), message_)) {
+      has_number_(HasNumber(GetKind(), message_)),
+      lower_(ParseBound(message_.lower())),
+      upper_(ParseBound(message_.upper())) {
   std::sort(message_.mutable_cells()->begin(), message_.mutable_cells()->end());
-  if (!reader_.HasValueOrder()) return;
-  lower_time_ = ParseTimeCell(message_.lower().cell());
-  upper_time_ = ParseTimeCell(message_.upper().cell());
+}
+
+RowFilter::Condition::ParsedBound RowFilter::Condition::ParseBound(
+    const proto::Bound& bound) const {
+  if (GetKind() != FieldKind::kExtra || bound.cell().empty()) return {};
+  return {ParsedJsonCell(bound.cell()),
+          reader_.HasValueOrder() ? ParseTimeCell(bound.cell()) : std::nullopt};
 }
 
 void RowFilter::Condition::FilterRows(ColumnBatch& batch, RowSelection& rows) {
@@ -274,7 +280,7 @@ bool RowFilter::Condition::AcceptsFlexibleCell(RowCell value) {
                        : AcceptsAmbiguousTime({value.row_index, cell});
   };
   return HasAcceptedValue(value.cell, is_exact_match) ||
-         ((has_number_ || lower_time_ || upper_time_) &&
+         ((has_number_ || lower_.time || upper_.time) &&
           HasAcceptedValue(value.cell, is_ambiguous_match));
 }
 
@@ -312,25 +318,24 @@ Status RowFilter::Condition::MakeNotationError(std::string_view cell) const {
 }
 
 bool RowFilter::Condition::IsWithinRange(std::string_view cell, bool unordered_result) const {
-  const auto is_within = [&](const proto::Bound& bound, const std::optional<TimeCell>& time,
+  const auto is_within = [&](const proto::Bound& bound, const ParsedBound& parsed_bound,
                              std::partial_ordering expected_order) {
-    const std::optional<std::partial_ordering> order = CompareWithBound(cell, bound, time);
+    const std::optional<std::partial_ordering> order = CompareWithBound(cell, bound, parsed_bound);
     if (order == std::partial_ordering::unordered) return unordered_result;
     return order == expected_order ||
            (bound.is_inclusive() && order == std::partial_ordering::equivalent);
   };
   return (!message_.has_lower() ||
-          is_within(message_.lower(), lower_time_, std::partial_ordering::greater)) &&
+          is_within(message_.lower(), lower_, std::partial_ordering::greater)) &&
          (!message_.has_upper() ||
-          is_within(message_.upper(), upper_time_, std::partial_ordering::less));
+          is_within(message_.upper(), upper_, std::partial_ordering::less));
 }
 
 std::optional<std::partial_ordering> RowFilter::Condition::CompareWithBound(
-    std::string_view cell, const proto::Bound& bound, const std::optional<TimeCell>& time) const {
-  if (GetKind() == FieldKind::kExtra && GetJsonType(cell) != GetJsonType(bound.cell())) {
-    return std::nullopt;
-  }
-  if (time) {
+    std::string_view cell, const proto::Bound& bound, const ParsedBound& parsed_bound) const {
+  if (!parsed_bound.cell) return cell <=> bound.cell();
+  if (GetJsonType(cell) != GetJsonType(bound.cell())) return std::nullopt;
+  if (const std::optional<TimeCell>& time = parsed_bound.time) {
     const std::optional<TimeCell> value = ParseTimeCell(cell);
     // Both may have one spelling that is not RFC 3339, such as 2026-03-05 13:18.
     if (value && (value->kind == kInstantTime || time->kind == kInstantTime ||
@@ -342,7 +347,7 @@ std::optional<std::partial_ordering> RowFilter::Condition::CompareWithBound(
     // A date may also be the prefix of other strings.
     if (time->kind == kInstantTime) return std::nullopt;
   }
-  return CompareCells(GetKind(), cell, bound.cell());
+  return CompareJsonCells(cell, *parsed_bound.cell);
 }
 
 }  // namespace waybill

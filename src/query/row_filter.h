@@ -10,6 +10,7 @@
 #include "common/version.h"
 #include "proto/query.pb.h"
 #include "query/field.h"
+#include "query/json_cell.h"
 #include "query/row_columns.h"
 #include "query/value_order.h"
 
@@ -68,6 +69,13 @@ class RowFilter {
     Status MakeNotationError(std::string_view cell) const;
 
    private:
+    // Both are absent unless the field is an extra one.
+    struct ParsedBound {
+      std::optional<ParsedJsonCell> cell;
+      std::optional<TimeCell> time;
+    };
+
+    ParsedBound ParseBound(const proto::Bound& bound) const;
     // These ignore is_negated.
     void KeepMatchingRows(ColumnBatch& batch, RowSelection& rows);
     void FilterRowsByOwnField(ColumnBatch& batch, RowSelection& rows);
@@ -81,18 +89,18 @@ class RowFilter {
     bool AcceptsAmbiguousTime(RowCell value);
     // unordered_result is the outcome of a comparison of times that has no certain one.
     bool IsWithinRange(std::string_view cell, bool unordered_result) const;
-    // time is that of bound. Returns nothing if cell has another type.
-    std::optional<std::partial_ordering> CompareWithBound(
-        std::string_view cell, const proto::Bound& bound,
-        const std::optional<TimeCell>& time) const;
+    // Returns nothing if cell has another type.
+    std::optional<std::partial_ordering> CompareWithBound(std::string_view cell,
+                                                          const proto::Bound& bound,
+                                                          const ParsedBound& parsed_bound) const;
 
     FieldReader reader_;
     proto::Condition message_;  // Its cells are sorted.
     std::vector<uint8_t> accepted_codes_;
     std::string number_buffer_;
     bool has_number_ = false;  // Among the values and bounds.
-    std::optional<TimeCell> lower_time_;
-    std::optional<TimeCell> upper_time_;
+    ParsedBound lower_;
+    ParsedBound upper_;
     std::vector<AmbiguousMatch> ambiguous_matches_;
     std::unique_ptr<Condition> extra_condition_;  // See proto::Condition.
     std::unique_ptr<RowFilter> element_filter_;

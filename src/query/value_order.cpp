@@ -117,4 +117,15 @@ std::strong_ordering CompareByValue(std::string_view left, std::string_view righ
   return order != 0 ? order : CompareJsonCells(left, right);
 }
 
+ParsedValue ParsedValue::FromCell(std::string_view cell) {
+  std::string buffer;
+  return {ParsedJsonCell(GetOrderKey(cell, buffer)), ParsedJsonCell(cell)};
+}
+
+std::strong_ordering CompareByValue(std::string_view left, const ParsedValue& right) {
+  std::string buffer;
+  const std::strong_ordering order = CompareJsonCells(GetOrderKey(left, buffer), right.order_key);
+  return order != 0 ? order : CompareJsonCells(left, right.cell);
+}
+
 }  // namespace waybill

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "common/version.h"
+#include "query/json_cell.h"
 
 namespace waybill {
 
@@ -43,5 +44,15 @@ std::string_view ConvertPaddedNumber(std::string_view cell, std::string& buffer)
 // The total order of min and max: that of CompareJsonCells, with a padded number as its value and a
 // time as its spelling in UTC. Their own spellings decide between equal values.
 std::strong_ordering CompareByValue(std::string_view left, std::string_view right);
+
+// As ParsedJsonCell, for CompareByValue.
+struct ParsedValue {
+  static ParsedValue FromCell(std::string_view cell);
+
+  ParsedJsonCell order_key;
+  ParsedJsonCell cell;
+};
+
+std::strong_ordering CompareByValue(std::string_view left, const ParsedValue& right);
 
 }  // namespace waybill

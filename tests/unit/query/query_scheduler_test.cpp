@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <memory>
 
 #include "runtime/slow_reads.h"
@@ -47,6 +48,51 @@ TEST(QuerySchedulerTest, GivesUpAQueryOnlyAfterManySlowReads) {
   EXPECT_EQ(RunReads(10, 50ms, 2000), OkStatus());
   EXPECT_EQ(RunReads(1000, 5ms, 2000), OkStatus());
   EXPECT_EQ(RunReads(100, 50ms, 0), OkStatus()) << "no other replica can answer";
+}
+
+// Runs no job until the test calls FinishJob.
+class PausedWorkers final : public WorkerPool {
+ public:
+  void SubmitJob(Lane /*lane*/, Callback work, Callback on_done) override {
+    jobs.emplace_back(std::move(work), std::move(on_done));
+  }
+  void FinishJob() {
+    auto [work, on_done] = std::move(jobs.front());
+    jobs.pop_front();
+    work();
+    on_done();
+    RunReadyCoroutines();
+  }
+
+  std::deque<std::pair<Callback, Callback>> jobs;
+};
+
+Task<> RunCountedQuery(QueryScheduler& scheduler, size_t& finished_count) {
+  proto::QueryControl control;
+  control.set_timeout_ms(30'000);
+  const auto slot = scheduler.AdmitQuery(control).value();
+  finished_count += (co_await slot->RunQuery(std::make_shared<ReadingExecution>(3, 0ms))).ok();
+}
+
+TEST(QuerySchedulerTest, LeavesThreadsToOtherWorkWhileNoSliceEnds) {
+  World world;
+  const Runtime& process_runtime = world.AddProcess("node").GetRuntime();
+  PausedWorkers workers;
+  Runtime runtime{process_runtime.clock, process_runtime.network, process_runtime.file_system,
+                  workers, process_runtime.random};
+  QueryScheduler scheduler(runtime);
+  size_t finished_count = 0;
+  TaskScope tasks;
+  for (size_t index = 0; index < kMaxRunningQueryCount; ++index) {
+    tasks.Spawn(RunCountedQuery(scheduler, finished_count));
+  }
+  RunReadyCoroutines();
+  EXPECT_EQ(workers.jobs.size(), kMaxRunningSliceCount);
+  while (!workers.jobs.empty()) {
+    ASSERT_LE(workers.jobs.size(), kMaxRunningSliceCount);
+    workers.FinishJob();
+  }
+  EXPECT_EQ(finished_count, kMaxRunningQueryCount);
 }
 
 }  // namespace
