@@ -81,6 +81,8 @@ class BlockDecoder {
   virtual StatusOr<std::span<const int64_t>> ReadTimes(size_t begin, size_t end) = 0;
   // Replaces output.
   virtual Status DecodeRows(size_t begin, size_t end, DecodedRows& output) = 0;
+  // kNone if the block has nothing that its writer could compress. Call it before DecodeRows.
+  virtual StatusOr<Compression> ReadCompression() = 0;
 
   // The result has no times if the block, whose hashes span block_range, lacks the shipment.
   StatusOr<ShipmentTimes> FindShipment(std::string_view shipment_id, uint64_t hash,

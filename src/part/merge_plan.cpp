@@ -43,6 +43,9 @@ StatusOr<MergePlan::InputEstimate> MergePlan::EstimateInput(const VisiblePart& i
   if (estimate.row_count == 0) return estimate;
 
   estimate.bytes_per_row = double(info.byte_count) / double(info.row_count);
+  const StatusOr<bool> has_large_encoding = HasLargeEncoding(source);
+  if (!has_large_encoding.ok()) return source.AnnotateError(has_large_encoding.status());
+  estimate.has_large_encoding = *has_large_encoding;
   estimate.days = (*footer)->days;
   const double visible_fraction = double(estimate.row_count) / double(info.row_count);
   for (DayCount& day : estimate.days) {
@@ -101,9 +104,12 @@ PlannedOutput MergePlan::PlanOutput(size_t group, uint64_t hash) const {
     const SizeEstimate size = EstimateSize(group, cell);
     if (size.byte_count <= double(target_part_bytes_) || offset_mask == 0) {
       const SizeEstimate group_size = EstimateSize(group, hull_);
-      return {cell,
-              ChooseMergeEncoding(format_version_, {size.row_count, group_size.row_count,
-                                                    group_size.byte_count, double(row_count_)})};
+      const bool has_large_input = std::ranges::any_of(inputs_, [&](const InputEstimate& input) {
+        return input.has_large_encoding && input.group_row_counts[group] > 0;
+      });
+      return {cell, ChooseMergeEncoding(format_version_, {size.row_count, group_size.row_count,
+                                                          group_size.byte_count, double(row_count_),
+                                                          has_large_input})};
     }
   }
 }

@@ -35,6 +35,7 @@ class MergePlan {
     HashRange hash_range;
     uint64_t row_count = 0;
     double bytes_per_row = 0;
+    bool has_large_encoding = false;
     std::vector<DayCount> days;
     std::vector<uint64_t> group_row_counts;
   };

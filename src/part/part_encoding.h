@@ -9,6 +9,8 @@
 
 namespace waybill {
 
+class PageSource;
+
 struct PartEncoding {
   Compression compression = Compression::kNone;
   // A block ends at the first new shipment after this many rows. At most half of GetMaxBlockRows.
@@ -28,9 +30,14 @@ struct MergeOutputSize {
   double group_row_count = 0;
   double group_byte_count = 0;  // In the inputs.
   double merge_row_count = 0;   // Of all groups.
+  // Some of the group's rows have the encoding of a large group already. They keep it, because the
+  // other one takes up to twice the space.
+  bool has_large_input = false;
 };
 
 PartEncoding ChooseInsertEncoding(uint16_t format_version, size_t row_count);
 PartEncoding ChooseMergeEncoding(uint16_t format_version, const MergeOutputSize& size);
+// Whether the part was written for a large group, to judge by its first section. Blocks.
+StatusOr<bool> HasLargeEncoding(const PageSource& source);
 
 }  // namespace waybill

@@ -76,6 +76,7 @@ class Format1Decoder final : public BlockDecoder {
   // The first call for a block decompresses it.
   StatusOr<std::string_view> LoadPayload();
   Status DecodeRows(size_t begin, size_t end, DecodedRows& output) override;
+  StatusOr<Compression> ReadCompression() override { return compression_; }
 
   size_t GetCapacity() const { return payload_buffer_.GetCapacity(); }
 

@@ -15,6 +15,7 @@ class Format2Decoder final : public BlockDecoder {
     return columns_.ReadTimes({begin, end});
   }
   Status DecodeRows(size_t begin, size_t end, DecodedRows& output) override;
+  StatusOr<Compression> ReadCompression() override { return columns_.ReadCompression(); }
 
   size_t GetCapacity() const { return columns_.GetCapacity(); }
 

@@ -76,6 +76,15 @@ StatusOr<IndexedValues<std::string_view>> ColumnReader::ReadStrings(ColumnId col
   return MakeColumnError(column);
 }
 
+StatusOr<Compression> ColumnReader::ReadCompression() {
+  Compression compression = Compression::kNone;
+  for (size_t column = 0; column < kStringColumnCount; ++column) {
+    if (!ParseStrings(ColumnId(column))) return MakeColumnError(ColumnId(column));
+    compression = std::max(compression, strings_[column].GetCompression());
+  }
+  return compression;
+}
+
 StatusOr<IndexedValues<Location>> ColumnReader::ReadLocations(IndexRange rows) {
   ASSIGN_OR_RETURN(const auto encoded, ReadStrings(kLocationColumn, rows));
   const std::span locations(locations_.Reserve(encoded.values.size()), encoded.values.size());

@@ -42,6 +42,8 @@ class ColumnReader {
   StatusOr<std::span<const int64_t>> ReadTimes(IndexRange rows);
   // times are those of rows.
   StatusOr<Stamps> ReadStamps(IndexRange rows, std::span<const int64_t> times);
+  // As BlockDecoder::ReadCompression.
+  StatusOr<Compression> ReadCompression();
 
   // Of the buffers that the row count does not bound.
   size_t GetCapacity() const;

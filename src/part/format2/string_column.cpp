@@ -98,6 +98,7 @@ void StringColumnEncoder::AppendLocalPatterns(Compression compression, std::stri
 bool StringColumnReader::Parse(std::string_view bytes, size_t row_count,
                                const PatternList& shared_patterns) {
   patterns_ = {shared_patterns, {}};
+  compression_ = Compression::kNone;
   ByteReader reader(bytes);
   if (!runs_.Parse(reader, row_count) || !ParseLocalPatterns(reader)) return false;
   const size_t run_count = runs_.GetRunCount();
@@ -130,14 +131,14 @@ bool StringColumnReader::ParseLocalPatterns(ByteReader& reader) {
   if (text_size > kMaxBlockBytes) return false;
 
   patterns_[1] = {count, reinterpret_cast<const char*>(offsets), suffix_kinds};
-  const auto compression = reader.ReadValue<Compression>();
-  if (compression == Compression::kNone) {
+  compression_ = reader.ReadValue<Compression>();
+  if (compression_ == Compression::kNone) {
     patterns_[1].text = reader.ReadBytes(text_size).data();
     return !reader.HasFailed();
   }
   char* const text = text_buffer_.Reserve(text_size + kPaddingSize);
   patterns_[1].text = text;
-  return DecompressBytes(compression, reader.ReadLengthPrefixed(), {text, text_size}).ok();
+  return DecompressBytes(compression_, reader.ReadLengthPrefixed(), {text, text_size}).ok();
 }
 
 std::span<uint16_t> StringColumnReader::DecodeCodes(IndexRange runs) {

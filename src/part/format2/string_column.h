@@ -75,6 +75,7 @@ class StringColumnReader {
   // shared_patterns must outlive their use.
   bool Parse(std::string_view bytes, size_t row_count, const PatternList& shared_patterns);
   const RunReader& GetRuns() const { return runs_; }
+  Compression GetCompression() const { return compression_; }
 
   // Each returns nothing if the column is malformed. The values are padded, and valid until the
   // next call of any of these three methods.
@@ -104,7 +105,8 @@ class StringColumnReader {
 
   RunReader runs_;
   bool has_run_per_row_ = false;
-  std::array<PatternList, 2> patterns_;  // The shared ones, and the local ones.
+  Compression compression_ = Compression::kNone;  // Of the local patterns.
+  std::array<PatternList, 2> patterns_;           // The shared ones, and the local ones.
   PackedIntegers codes_;
   PackedIntegers checkpoints_;
   std::string_view suffixes_;

@@ -30,6 +30,13 @@ class PartMergerTest : public FormatTest {
     for (const VisiblePart& input : inputs) byte_count += input.part->GetInfo().byte_count;
     return byte_count;
   }
+  void UseMergeOrigin() {
+    options.create_output = [this, sequence = 0]() mutable -> StatusOr<MergeOutputFile> {
+      const PartId id = PartId::Make(1, 1, ++sequence, PartOrigin::kMerge);
+      ASSIGN_OR_RETURN(auto file, files.OpenFile(PartFiles::GetPath(id), OpenMode::kTruncate));
+      return MergeOutputFile{id, std::move(file)};
+    };
+  }
   StatusOr<std::vector<PartInfo>> MergeInputs() { return MergeParts(inputs, options, failed_part); }
   std::vector<HashRange> MergeAndListRanges() {
     std::vector<HashRange> ranges;
@@ -82,6 +89,54 @@ TEST_P(PartMergerTest, OneShipmentAboveTargetGivesOneOutput) {
   options.target_part_bytes = 0;
   const uint64_t hash = HashShipmentId("long");
   EXPECT_THAT(MergeAndListRanges(), ElementsAre(HashRange{hash, hash}));
+}
+
+// Each row has text_size hexadecimal digits, which only an entropy coder compresses.
+TEST_P(PartMergerTest, RewriteOfALargeGroupsSliceIsNoLarger) {
+  UseMergeOrigin();
+  for (const size_t text_size : {0, 40, 800}) {
+    std::mt19937_64 random(text_size);
+    RowList rows;
+    for (int64_t index = 0; index < 12'000; ++index) {
+      std::string text;
+      while (text.size() < text_size) text += fmt::format("{:x}", random() % 16);
+      rows.push_back(MakeRow(fmt::format("S{}", index / 6), index, text));
+    }
+    const auto row_count = double(rows.size());
+    const PartEncoding encoding =
+        ChooseMergeEncoding(GetFormatVersion(), {row_count, 1e7, 1e9, 1e7});
+    const PartId id = PartId::Make(1, 1, 1'000'000 + text_size, PartOrigin::kMerge);
+    const std::string bytes = BuildPart(SortRows(rows), {GetFormatVersion(), encoding}, id);
+    inputs = {{Part::OpenFromMemory(bytes).value(), HashRange{}}};
+    // As after two splits.
+    for (const uint64_t eighth_count : {8, 4, 2}) {
+      inputs[0].visible_range = MakeEighths(0, eighth_count);
+      const PartInfo input = inputs[0].part->GetInfo();
+      const std::vector<PartInfo> outputs = MergeInputs().value();
+      ASSERT_EQ(outputs.size(), 1);
+      // The constant is for the footer and the dictionary.
+      EXPECT_LE(outputs[0].byte_count,
+                1.05 * double(input.byte_count * outputs[0].row_count) / double(input.row_count) +
+                    (eighth_count == 8 ? 0 : 32 * kKiB))
+          << text_size << " digits, " << eighth_count << " eighths";
+      inputs[0].part = files.OpenPart(outputs[0]);
+    }
+  }
+}
+
+TEST_P(PartMergerTest, SmallGroupsOutputHasNoLargeEncoding) {
+  UseMergeOrigin();
+  for (const size_t text_size : {0, 800}) {
+    RowList rows;
+    for (int64_t index = 0; index < 6000; ++index) {
+      rows.push_back(MakeRow(fmt::format("S{}", index / 200), index,
+                             fmt::format("{}{}.", index, std::string(text_size, 'a'))));
+    }
+    const PartId id = PartId::Make(2, 1, 1, PartOrigin::kInsert);
+    inputs = {{Part::OpenFromMemory(BuildPart(SortRows(rows), MakeLayout(), id)).value(), {}}};
+    const auto output = files.OpenPart(MergeInputs().value().at(0));
+    EXPECT_FALSE(HasLargeEncoding(output->GetPageSource()).value());
+  }
 }
 
 TEST_P(PartMergerTest, NoVisibleRowGivesNoOutput) {
