@@ -71,15 +71,6 @@ struct RunJob {
   uint64_t cost = 0;  // Of the last step.
 };
 
-uint64_t EstimateRunBytes(const RunInput& input, size_t value_size) {
-  uint64_t byte_count = 0;
-  for (const auto& run : input.runs) byte_count += run->GetInfo().byte_count;
-  for (const auto& [part, number] : input.parts) {
-    byte_count += part->GetInfo().row_count * value_size;
-  }
-  return byte_count;
-}
-
 }  // namespace
 
 Task<StatusOr<LoadedIndex>> IndexFiles::LoadIndex() {
@@ -95,11 +86,17 @@ Task<StatusOr<LoadedIndex>> IndexFiles::LoadIndex() {
   co_return LoadedIndex();
 }
 
+Status IndexFiles::CheckRunFits(const RunInput& input) const {
+  uint64_t byte_count = 0;
+  for (const auto& run : input.runs) byte_count += run->GetInfo().byte_count;
+  for (const auto& [part, number] : input.parts) {
+    byte_count += part->GetInfo().row_count * kind_->GetValueSize();
+  }
+  return check_space_(byte_count);
+}
+
 Task<StatusOr<BuiltRun>> IndexFiles::BuildRun(RunInput input, std::optional<PartId>& failed_part) {
-  // The reserve is for merges.
-  CO_RETURN_IF_ERROR(disk_space_.CheckNotFull());
-  CO_ASSIGN_OR_RETURN(const auto reservation,
-                      disk_space_.ReserveBytes(EstimateRunBytes(input, kind_->GetValueSize())));
+  CO_RETURN_IF_ERROR(CheckRunFits(input));
   const auto job =
       std::make_shared<RunJob>(runtime_.file_system, guard_, directory_, kind_, std::move(input));
   while (true) {
@@ -109,18 +106,16 @@ Task<StatusOr<BuiltRun>> IndexFiles::BuildRun(RunInput input, std::optional<Part
     CO_RETURN_IF_ERROR(run.status());
     if (*run != nullptr) co_return BuiltRun{job->input.number, *run};
     co_await pacer_(job->cost);
+    CO_RETURN_IF_ERROR(check_space_(0));
   }
 }
 
 Task<Status> IndexFiles::StoreCatalog(IndexCatalog catalog) {
+  WAYBILL_CHECK(!catalog.runs.empty());
   catalog.definition = kind_->GetDefinition();
   auto store_catalog = [&file_system = runtime_.file_system, guard = guard_, directory = directory_,
                         catalog = std::move(catalog)]() -> Status {
     RETURN_IF_ERROR(guard->CheckPaths());
-    // A removal needs no free space.
-    if (catalog.runs.empty()) {
-      return RemoveFileIfPresent(file_system, JoinPath(directory, kCatalogFileName));
-    }
     RETURN_IF_ERROR(file_system.CreateDirectories(directory));
     return ReplaceFileDurably(file_system, directory, kCatalogFileName, EncodeCatalog(catalog));
   };
@@ -142,11 +137,16 @@ Task<Status> IndexFiles::RemoveOtherRuns(
 Task<Status> RemoveIndexFiles(Runtime& runtime, SharedPathGuard guard, std::string directory,
                               std::set<std::string> kept_names) {
   FileSystem& file_system = runtime.file_system;
-  const auto entries = co_await RunOnWorker(
-      runtime.workers, Lane::kBackground,
-      [&file_system, directory] { return file_system.ListDirectoryWithErrors(directory); });
+  // Writes may need the space before long merges leave the background lane.
+  constexpr Lane kLane = Lane::kSync;
+  auto entries = co_await RunOnWorker(runtime.workers, kLane, [&file_system, directory] {
+    return file_system.ListDirectoryWithErrors(directory);
+  });
   if (absl::IsNotFound(entries.status())) co_return OkStatus();
   CO_RETURN_IF_ERROR(entries.status());
+  // The catalog goes first, because it must name no missing run.
+  std::ranges::stable_partition(*entries,
+                                [](const auto& entry) { return entry.name == kCatalogFileName; });
   for (const DirectoryEntry& entry : *entries) {
     if (kept_names.contains(entry.name)) continue;
     auto remove_file = [&file_system, guard, directory, name = entry.name]() -> RemovalResult {
@@ -155,13 +155,12 @@ Task<Status> RemoveIndexFiles(Runtime& runtime, SharedPathGuard guard, std::stri
       if (result.status.ok()) result.status = file_system.SyncDirectory(directory);
       return result;
     };
-    RemovalResult result =
-        co_await RunOnWorker(runtime.workers, Lane::kBackground, std::move(remove_file));
+    RemovalResult result = co_await RunOnWorker(runtime.workers, kLane, std::move(remove_file));
     CO_RETURN_IF_ERROR(result.status);
     co_await FreeSpaceGradually(runtime, std::move(result.file), kFreeStepBytes);
   }
   if (!kept_names.empty()) co_return OkStatus();
-  co_return co_await RunOnWorker(runtime.workers, Lane::kBackground, [&file_system, directory] {
+  co_return co_await RunOnWorker(runtime.workers, kLane, [&file_system, directory] {
     return file_system.RemoveDirectory(directory);
   });
 }

@@ -9,7 +9,6 @@
 
 #include "index/index_kind.h"
 #include "runtime/runtime.h"
-#include "storage/disk_space_monitor.h"
 #include "storage/path_guard.h"
 
 namespace waybill {
@@ -37,11 +36,13 @@ class IndexFiles {
  public:
   // Called after each step of a build with its cost, as in PostingSource. The next step awaits it.
   using Pacer = std::function<Task<>(uint64_t cost)>;
+  // Fails unless the index may grow by byte_count.
+  using SpaceCheck = std::function<Status(uint64_t byte_count)>;
 
-  IndexFiles(Runtime& runtime, DiskSpaceMonitor& disk_space, SharedPathGuard guard,
-             std::string directory, std::shared_ptr<const IndexKind> kind, Pacer pacer)
+  IndexFiles(Runtime& runtime, SpaceCheck check_space, SharedPathGuard guard, std::string directory,
+             std::shared_ptr<const IndexKind> kind, Pacer pacer)
       : runtime_(runtime),
-        disk_space_(disk_space),
+        check_space_(std::move(check_space)),
         guard_(std::move(guard)),
         directory_(std::move(directory)),
         kind_(std::move(kind)),
@@ -51,7 +52,9 @@ class IndexFiles {
 
   // The result is empty if the index is missing, damaged or of another definition.
   Task<StatusOr<LoadedIndex>> LoadIndex();
-  // Sets failed_part if one of input.parts cannot be read.
+  // Checks the space for the run's estimated size, which is too low for a field with arrays.
+  Status CheckRunFits(const RunInput& input) const;
+  // Sets failed_part if one of input.parts cannot be read. Fails as soon as space is short.
   Task<StatusOr<BuiltRun>> BuildRun(RunInput input, std::optional<PartId>& failed_part);
   // Sets the definition.
   Task<Status> StoreCatalog(IndexCatalog catalog);
@@ -61,7 +64,7 @@ class IndexFiles {
 
  private:
   Runtime& runtime_;
-  DiskSpaceMonitor& disk_space_;
+  SpaceCheck check_space_;
   SharedPathGuard guard_;
   std::string directory_;
   std::shared_ptr<const IndexKind> kind_;

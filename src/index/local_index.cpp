@@ -123,9 +123,7 @@ Task<Status> LocalIndex::AddParts(PartList parts, std::optional<PartId>& failed_
 Task<Status> LocalIndex::Compact(bool has_backlog) {
   if (runs_ != nullptr && std::ranges::any_of(*runs_, &IndexRun::IsDamaged)) {
     LogWarning("rebuilding a damaged index", {{"path", files_.GetDirectory()}});
-    parts_.clear();
-    pending_sources_.clear();
-    ++reset_count_;
+    ForgetAllParts();
   }
   uint64_t live_row_count = 0;
   for (const auto& [id, part] : parts_) live_row_count += part.row_count;
@@ -133,13 +131,39 @@ Task<Status> LocalIndex::Compact(bool has_backlog) {
   // A merge may take long, and a restart should not lose the run before it.
   CO_RETURN_IF_ERROR(co_await StoreChanges());
   const size_t first_index =
-      PlanRunMerge(catalog_runs_, live_row_count,
-                   has_backlog ? kBacklogMergePolicy : RunMergePolicy{kMaxRunCount});
+      PlanMerge(live_row_count, has_backlog ? kBacklogMergePolicy : RunMergePolicy{kMaxRunCount});
   if (first_index == catalog_runs_.size()) co_return OkStatus();
   Status status = co_await MergeRuns(first_index);
   needs_cleanup_ = true;
   status.Update(co_await StoreChanges());
   co_return status;
+}
+
+Task<Status> LocalIndex::Clear() {
+  ForgetAllParts();
+  ReplaceRuns(0, nullptr, 0);
+  needs_cleanup_ = true;
+  return StoreChanges();
+}
+
+void LocalIndex::ForgetAllParts() {
+  parts_.clear();
+  pending_sources_.clear();
+  ++reset_count_;
+}
+
+// If a merge does not fit on the disk, the runs after its first one are merged by themselves.
+size_t LocalIndex::PlanMerge(uint64_t live_row_count, RunMergePolicy policy) const {
+  size_t first_index = PlanRunMerge(catalog_runs_, live_row_count, policy);
+  while (first_index < catalog_runs_.size() &&
+         !files_.CheckRunFits({.runs = {runs_->begin() + ptrdiff_t(first_index), runs_->end()}})
+              .ok()) {
+    ++first_index;
+    // Only a merge of all runs recounts the obsolete rows.
+    first_index += PlanRunMerge(std::span(catalog_runs_).subspan(first_index),
+                                /*live_row_count=*/UINT64_MAX / 2, policy);
+  }
+  return first_index;
 }
 
 Task<Status> LocalIndex::MergeRuns(size_t first_index) {
@@ -179,7 +203,8 @@ void LocalIndex::ReplaceRuns(size_t first_index, const BuiltRun* new_run, uint64
 
 // The stored catalog may name the retired runs until it has been replaced.
 Task<Status> LocalIndex::StoreChanges() {
-  if (std::exchange(needs_store_, false)) {
+  // Without runs, the cleanup removes the catalog, which needs no free space.
+  if (std::exchange(needs_store_, false) && !catalog_runs_.empty()) {
     const Status status =
         co_await files_.StoreCatalog({.runs = catalog_runs_,
                                       .parts = ListParts(/*includes_pending=*/false),

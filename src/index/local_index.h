@@ -52,9 +52,14 @@ class LocalIndex {
   // Does what is due: starts empty after damage, merges runs, stores the catalog, and removes
   // obsolete files. While has_backlog, more runs remain, which saves rewriting them for each batch.
   Task<Status> Compact(bool has_backlog);
+  // Starts empty, and removes all files. It may precede Load, or follow a cancelled call.
+  Task<Status> Clear();
 
  private:
   std::vector<IndexedPart> ListParts(bool includes_pending) const;
+  void ForgetAllParts();
+  // Returns the index of the first run to merge, or the run count.
+  size_t PlanMerge(uint64_t live_row_count, RunMergePolicy policy) const;
   Task<Status> MergeRuns(size_t first_index);
   // Replaces the runs from first_index on with new_run, unless that is null.
   void ReplaceRuns(size_t first_index, const BuiltRun* new_run, uint64_t row_count);

@@ -72,7 +72,7 @@ void ReplicaSet::Start(NodeContext& context, CoordinatorClient& coordinators,
   session_.emplace(context, coordinators, std::move(callbacks));
   lifecycle_.emplace(context, *session_, std::move(hooks));
   lifecycle_->Start(std::move(journals));
-  indexes_.emplace(context);
+  indexes_.emplace(context, std::bind_front(&ReplicaSet::ReportReadError, this));
 }
 
 void ReplicaSet::RequestTopology() {

@@ -11,6 +11,8 @@ namespace {
 // This fraction of the reserve is left to journals, segments and the quarantine. It is also the
 // hysteresis.
 constexpr uint64_t kMarginDivisor = 8;
+// A margin of derived data is the size of the reserve, and more than a node writes between polls.
+constexpr uint64_t kMinDerivedDataMarginBytes = 64 * kMiB;
 
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kLowSpacePollInterval = 100ms;
@@ -46,6 +48,17 @@ StatusOr<DiskSpaceMonitor::Reservation> DiskSpaceMonitor::ReserveBytes(uint64_t 
   });
 }
 
+Status DiskSpaceMonitor::CheckDerivedDataFits(uint64_t byte_count, int margin_count) const {
+  const uint64_t reserve_bytes = ComputeReserveBytes(stored_bytes_);
+  const uint64_t required_bytes =
+      byte_count + *reserved_bytes_ + reserve_bytes +
+      margin_count * std::max(reserve_bytes, kMinDerivedDataMarginBytes);
+  if (available_bytes_ >= required_bytes) return OkStatus();
+  return MakeError(StatusCode::kResourceExhausted,
+                   "too little disk space: {} has {} bytes available, and the index needs {}",
+                   directory_, available_bytes_, required_bytes);
+}
+
 Task<> DiskSpaceMonitor::RunPolling() {
   while (true) {
     const auto [available_bytes, capacity_bytes] =
@@ -57,6 +70,7 @@ Task<> DiskSpaceMonitor::RunPolling() {
     if (available_bytes.ok()) {
       SetAvailableBytes(*available_bytes);
       capacity_bytes_ = capacity_bytes.value_or(capacity_bytes_);
+      polled_.NotifyAll();
     }
     co_await SleepFor(runtime_.clock,
                       available_bytes_ < kLowSpaceBytes ? kLowSpacePollInterval : kPollInterval);

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "runtime/runtime.h"
+#include "runtime/signal.h"
 
 namespace waybill {
 
@@ -33,6 +34,13 @@ class DiskSpaceMonitor {
   // kResourceExhausted if byte_count does not fit.
   StatusOr<Reservation> ReserveBytes(uint64_t byte_count);
 
+  // Derived data reserves nothing, and stays a number of margins above the reserve and the
+  // reservations, so that it can be removed before a write is refused. Fails with
+  // kResourceExhausted unless byte_count more bytes leave margin_count margins.
+  Status CheckDerivedDataFits(uint64_t byte_count, int margin_count) const;
+  // Notified after each measurement.
+  Signal& GetPollSignal() { return polled_; }
+
  private:
   Task<> RunPolling();
   void SetAvailableBytes(uint64_t available_bytes);
@@ -44,6 +52,7 @@ class DiskSpaceMonitor {
   uint64_t capacity_bytes_ = 0;
   bool is_full_ = false;
   const std::shared_ptr<uint64_t> reserved_bytes_ = std::make_shared<uint64_t>(0);
+  Signal polled_;
   TaskScope tasks_;
 };
 

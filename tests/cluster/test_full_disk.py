@@ -1,16 +1,13 @@
 """Nodes whose data directories are small ext4 file systems that fill up."""
 
-import contextlib
-import errno
 import os
 
 import pytest
 
 from harness import disk_faults
-from harness.cluster import reserve_cluster
 from harness.commands import run_tool
 from harness.etcd import erase_etcd
-from harness.events import assert_stored_once, make_batch, sort_events
+from harness.events import assert_stored_once, make_batch, make_event, sort_events
 from harness.health import wait_for_problems
 from harness.log_rollback import roll_back_both_holders
 from harness.operations import (
@@ -24,10 +21,17 @@ from harness.operations import (
     wait_for_operation,
     wait_for_replica_state,
 )
-from harness.power_loss import find_skip_reason, mount_file_system
+from harness.power_loss import find_skip_reason
 from harness.retention import DAY, make_aged_events
 from harness.scenarios import wait_for_empty_directories
 from harness.single_shard import merge_insert_parts, save_merged_part
+from harness.small_disks import (
+    RESERVE_BYTES,
+    fill_disk,
+    free_disk,
+    reserve_cluster_with_small_disks,
+    wait_for_full_nodes,
+)
 from harness.units import MIB
 from harness.upgrades import start_previous_release
 from harness.waiting import wait_until
@@ -36,19 +40,6 @@ SKIP_REASON = find_skip_reason()
 pytestmark = pytest.mark.skipif(SKIP_REASON is not None, reason=str(SKIP_REASON))
 
 NODE_NAMES = ["node-0", "node-1", "node-2"]
-DISK_BYTES = 100 * MIB
-RESERVE_BYTES = 16 * MIB
-
-
-@contextlib.contextmanager
-def reserve_cluster_with_small_disks(tmp_path, node_names):
-    """The data directory of each of node_names is a file system of DISK_BYTES."""
-    with contextlib.ExitStack() as stack:
-        cluster = stack.enter_context(reserve_cluster(tmp_path / "cluster"))
-        for name in node_names:
-            stack.enter_context(mount_file_system(cluster.directory / name / "data", DISK_BYTES))
-        stack.callback(lambda: cluster.exists() and cluster.run_command("local", "down"))
-        yield cluster
 
 
 @pytest.fixture
@@ -61,34 +52,6 @@ def unstarted_cluster(tmp_path):
 def cluster(unstarted_cluster):
     unstarted_cluster.bring_up("--shards", 1)
     return unstarted_cluster
-
-
-def get_filler_path(cluster, name):
-    """A new data directory may contain nothing but lost+found."""
-    return cluster.get_data_directory(name) / "lost+found" / "filler"
-
-
-def fill_disk(cluster, name, remaining_bytes=0):
-    path = get_filler_path(cluster, name)
-    with path.open("ab") as filler:
-        for chunk_bytes in (MIB, 4096):
-            try:
-                while os.statvfs(path).f_bavail * 4096 > remaining_bytes or remaining_bytes == 0:
-                    os.posix_fallocate(filler.fileno(), path.stat().st_size, chunk_bytes)
-            except OSError as error:
-                assert error.errno == errno.ENOSPC
-        os.fsync(filler.fileno())
-
-
-def free_disk(cluster, name):
-    get_filler_path(cluster, name).unlink()
-
-
-def wait_for_full_nodes(cluster, expected_names):
-    def list_full_nodes():
-        return [node["name"] for node in cluster.get_status()["nodes"] if node["disk_full"]]
-
-    wait_until(lambda: list_full_nodes() == expected_names, f"full disks on {expected_names}")
 
 
 def save_batch(cluster, events):
@@ -437,3 +400,28 @@ def test_recover_waits_for_the_only_copy_of_an_unjournaled_part_on_a_full_node(t
         erase_etcd(cluster)
         cluster.start_processes(*coordinator_names, *NODE_NAMES)
         assert_recover_uses_node_2(cluster, len(events))
+
+
+def test_merge_without_space_is_a_problem(tmp_path):
+    with reserve_cluster_with_small_disks(tmp_path, NODE_NAMES, 300 * MIB) as cluster:
+        (cluster.directory / "node.toml").write_text("merge_fan_in = 2\n")
+        cluster.bring_up("--shards", 1)
+        # An insert merge takes at most about 16 MiB, and two outputs of that size are merged.
+        events = [make_event(f"S{n}", description=os.urandom(3000).hex()) for n in range(8000)]
+        cluster.get_api().save_events(events)
+        directories = [cluster.get_data_directory(name) for name in NODE_NAMES]
+
+        def has_large_part_without_inputs():
+            parts = cluster.list_parts(0)
+            return max(part["bytes"] for part in parts) > 28 * MIB and all(
+                {path.stem for path in disk_faults.list_part_files(directory)}
+                <= {part["id"] for part in parts}
+                for directory in directories
+            )
+
+        wait_until(has_large_part_without_inputs, "a large part")
+        for name in NODE_NAMES:
+            fill_disk(cluster, name, RESERVE_BYTES + 10 * MIB)
+        # Each successor rewrites its half.
+        run_operation(cluster, "shard", "split", 1)
+        wait_for_problems(cluster, "merges_failing")

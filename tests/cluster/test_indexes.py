@@ -12,7 +12,7 @@ from harness.erasure import erase_shipments, list_files_with, make_secret_events
 from harness.events import make_event
 from harness.operations import add_node_beside, run_operation
 from harness.releases import get_previous_binary
-from harness.single_shard import NODE_NAMES, merge_insert_parts
+from harness.single_shard import NODE_NAMES, list_entries, merge_insert_parts
 from harness.upgrades import finalize_upgrade, replace_binary
 from harness.waiting import wait_until
 
@@ -110,7 +110,9 @@ def test_new_replica_builds_the_index(orders):
     name = add_node_beside(cluster, "node-2")
     run_operation(cluster, "node", "replace", "node-2", name)
     orders.assert_matches([name])
-    assert add_index(cluster)["changed"] is False
+    result = add_index(cluster)
+    assert result["changed"] is False
+    assert result["indexes"][1]["indexed_percent"] == 100
 
 
 @pytest.mark.parametrize("file_index", [0, -1])
@@ -200,3 +202,21 @@ def test_index_neither_finds_nor_keeps_an_erased_value(new_cluster):
     for name in NODE_NAMES:
         assert list_index_files(cluster, name)
         assert orders.query(where, name) == kept_events
+
+
+def test_build_heals_a_damaged_part(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    orders = Orders(cluster)
+    cluster.get_api().save_events(orders.make_events(20_000))
+    merge_insert_parts(cluster, lambda: orders.make_events(1))
+
+    def find_largest_part():
+        paths = disk_faults.list_part_files(cluster.get_data_directory("node-0"))
+        return max(paths, key=lambda path: path.stat().st_size, default=None)
+
+    path = wait_until(find_largest_part, "a part file")
+    disk_faults.flip_bit(path, path.stat().st_size // 3)
+    [_, index] = add_index(cluster)["indexes"]
+    assert (index["state"], index["errors"]) == ("ready", [])
+    assert [entry["reason"] for entry in list_entries(cluster)] == ["corrupt"]

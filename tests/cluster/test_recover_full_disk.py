@@ -6,12 +6,8 @@ from harness import disk_faults
 from harness.etcd import erase_etcd
 from harness.events import assert_stored_once, make_batch
 from harness.single_shard import NODE_NAMES
-from test_full_disk import (
-    SKIP_REASON,
-    fill_disk,
-    reserve_cluster_with_small_disks,
-    save_unjournaled_parts,
-)
+from harness.small_disks import fill_disk, reserve_cluster_with_small_disks
+from test_full_disk import SKIP_REASON, save_unjournaled_parts
 
 pytestmark = pytest.mark.skipif(SKIP_REASON is not None, reason=str(SKIP_REASON))
 

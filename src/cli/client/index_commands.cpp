@@ -12,6 +12,8 @@ namespace {
 
 constexpr const char* kIndexesTarget = "/v1/indexes";
 constexpr Duration kPollInterval = 1s;
+// --wait fails once nodes have reported errors for this long, without any progress.
+constexpr Duration kErrorTimeout = 30s;
 
 std::string FormatErrors(const Json& index) {
   std::string text;
@@ -60,14 +62,26 @@ Status RunAddIndex(const IndexCommandOptions& options, OutputFormat format) {
   ASSIGN_OR_RETURN(Json response,
                    FetchJsonObject(options.connection,
                                    MakeJsonRequest(kIndexesTarget, {{"field", options.field}})));
+  uint64_t max_percent = 0;
+  Duration error_duration{};
   for (std::string last_progress; options.should_wait;) {
     ASSIGN_OR_RETURN(const Json index, FindIndex(response, options.field));
     if (FormatCell(index, "state") == "ready") break;
-    const std::string progress = fmt::format(
-        "indexed {}% of the events{}", GetCount(index, "indexed_percent"), FormatErrors(index));
+    const uint64_t percent = GetCount(index, "indexed_percent");
+    const std::string errors = FormatErrors(index);
+    const std::string progress = fmt::format("indexed {}% of the events{}", percent, errors);
+    error_duration = errors.empty() || percent > max_percent ? 0s : error_duration + kPollInterval;
+    max_percent = std::max(max_percent, percent);
+    if (error_duration >= kErrorTimeout) {
+      return MakeError(StatusCode::kAborted,
+                       "the index on {} stays declared, but its build has stopped: {}",
+                       QuoteText(options.field), EscapeText(progress));
+    }
     if (std::exchange(last_progress, progress) != progress) PrintDiagnostic(EscapeText(progress));
     std::this_thread::sleep_for(kPollInterval);
-    ASSIGN_OR_RETURN(response, FetchJsonObject(options.connection, {.target = kIndexesTarget}));
+    ASSIGN_OR_RETURN(const Json list,
+                     FetchJsonObject(options.connection, {.target = kIndexesTarget}));
+    response.update(list);
   }
   PrintIndexes(response, format);
   return OkStatus();

@@ -65,11 +65,14 @@ Json RenderFinishedOperations(const proto::ClusterStatusResponse& status) {
     if (HasFinished(entry.operation())) entries.emplace(entry.operation().finish_time_us(), &entry);
   }
   Json operations = Json::array();
-  std::set<proto::OperationKind> done_kinds;
+  // The last success and the last failure of each kind are always listed.
+  std::set<std::pair<proto::OperationKind, proto::OperationState>> outcomes;
   bool has_found_backup = false;
   for (const auto& [time_us, entry] : entries) {
-    const bool is_last_of_kind = entry->operation().state() == proto::OPERATION_STATE_DONE &&
-                                 done_kinds.insert(entry->operation().spec().kind()).second;
+    const proto::Operation& operation = entry->operation();
+    const bool is_last_of_kind =
+        operation.state() != proto::OPERATION_STATE_CANCELLED &&
+        outcomes.emplace(operation.spec().kind(), operation.state()).second;
     const bool is_last_found_backup =
         IsFoundBackup(*entry) && !std::exchange(has_found_backup, true);
     if (operations.size() >= kRecentOperationCount && !is_last_of_kind && !is_last_found_backup) {

@@ -36,30 +36,74 @@ Task<> PaceBuild(NodeContext& context, uint64_t cost) {
 }  // namespace
 
 IndexUpdater::IndexUpdater(NodeContext& context, const std::string& name,
-                           std::shared_ptr<const IndexKind> kind, IndexSchedule schedule)
+                           std::shared_ptr<const IndexKind> kind, IndexSchedule schedule,
+                           ReadErrorHandler report_read_error)
     : context_(context),
       schedule_(schedule),
-      index_(IndexFiles(context.runtime, context.store.GetDiskSpace(), context.directory_guard,
+      report_read_error_(std::move(report_read_error)),
+      index_(IndexFiles(context.runtime, std::bind_front(&IndexUpdater::CheckGrowthFits, this),
+                        context.directory_guard,
                         JoinPath(JoinPath(context.data_directory, kIndexesDirectoryName), name),
                         std::move(kind),
                         [&context](uint64_t cost) { return PaceBuild(context, cost); })) {
-  tasks_.Spawn(RunUpdates());
+  tasks_.Spawn(RunSpaceChecks());
+}
+
+Status IndexUpdater::CheckGrowthFits(uint64_t byte_count) const {
+  return context_.store.GetDiskSpace().CheckDerivedDataFits(byte_count, schedule_.margin_count + 1);
+}
+
+// An update may wait for the pacer or for a worker, so it is cancelled instead of awaited.
+Task<> IndexUpdater::RunSpaceChecks() {
+  DiskSpaceMonitor& disk_space = context_.store.GetDiskSpace();
+  while (true) {
+    TaskScope updates;
+    updates.Spawn(RunUpdates());
+    Status space_status;
+    while (space_status.ok() || !context_.topology->HasFeature(kLocalIndexFeature)) {
+      co_await disk_space.GetPollSignal().Wait();
+      space_status = disk_space.CheckDerivedDataFits(0, schedule_.margin_count);
+    }
+    updates.CancelTasks();
+    last_error_ = space_status;
+    built_replica_ids_.reset();
+    const uint64_t byte_count = index_.GetByteCount();
+    if (byte_count > 0) {
+      LogWarning("removing an index", {{"byte_count", byte_count}, {"error", space_status}});
+    }
+    do {
+      // It is repeated, because a job of the cancelled update may still create a file.
+      if (const Status status = co_await index_.Clear(); !status.ok()) {
+        LogWarning("removing an index will be retried", {{"error", status}});
+      }
+      co_await SleepFor(context_.runtime.clock, context_.options.index.idle_delay / kPollsPerDelay);
+      co_await disk_space.GetPollSignal().Wait();
+      // The space that the removal has freed would only be filled and freed again.
+      last_error_ = CheckGrowthFits(byte_count);
+    } while (!last_error_.ok());
+  }
 }
 
 Task<> IndexUpdater::RunUpdates() {
   const Duration delay = context_.options.index.idle_delay;
   Backoff backoff(delay / kPollsPerDelay, delay * kDelaysPerRetry);
+  DiskSpaceMonitor& disk_space = context_.store.GetDiskSpace();
   while (true) {
+    const uint64_t available_bytes = disk_space.GetAvailableBytes();
     const StatusOr<bool> has_backlog = co_await UpdateIndex();
     last_error_ = has_backlog.status();
     if (has_backlog.ok()) {
       backoff.Reset();
       if (*has_backlog) continue;
-    } else if (!context_.store.GetDiskSpace().IsFull()) {
+    } else {
       LogWarning("updating an index will be retried", {{"error", has_backlog.status()}});
     }
-    co_await SleepFor(context_.runtime.clock,
-                      has_backlog.ok() ? delay / kPollsPerDelay : backoff.GetNextDelay());
+    co_await SleepFor(context_.runtime.clock, delay / kPollsPerDelay);
+    if (has_backlog.ok()) continue;
+    // Space that an operator adds ends the backoff.
+    co_await disk_space.GetPollSignal().WaitUntil(
+        context_.runtime.clock, context_.GetTime() + backoff.GetNextDelay(),
+        [&] { return disk_space.GetAvailableBytes() > available_bytes + available_bytes / 4; });
   }
 }
 
@@ -82,19 +126,32 @@ Task<StatusOr<bool>> IndexUpdater::UpdateIndex() {
   Status status;
   if (!batch.parts.empty()) {
     std::optional<PartId> failed_part;
-    status = co_await index_.AddParts(std::move(batch.parts), failed_part);
+    status = co_await index_.AddParts(batch.parts, failed_part);
     if (failed_part) {
-      retry_times_[*failed_part] =
-          context_.GetTime() + kDelaysPerRetry * context_.options.index.idle_delay;
+      report_read_error_(*failed_part, status);
+      const auto part = std::ranges::find(batch.parts, *failed_part,
+                                          [](const auto& part) { return part->GetInfo().id; });
+      WAYBILL_CHECK(part != batch.parts.end());
+      read_failures_[*failed_part] = {
+          *part, context_.GetTime() + kDelaysPerRetry * context_.options.index.idle_delay, status};
+    } else if (status.ok()) {
+      for (const auto& part : batch.parts) read_failures_.erase(part->GetInfo().id);
     }
+    batch.parts.clear();
   }
   status.Update(co_await index_.Compact(status.ok() && batch.has_backlog));
   CO_RETURN_IF_ERROR(status);
-  is_built_ |= !batch.has_backlog && retry_times_.empty() &&
-               std::ranges::all_of(context_.shard_states, [](const ShardState* state) {
-                 return state->IsRetired() || state->GetVersion() != 0;
-               });
+  if (!batch.has_backlog && read_failures_.empty()) {
+    built_replica_ids_ = std::move(batch.replica_ids);
+  }
   co_return batch.has_backlog;
+}
+
+bool IndexUpdater::IsBuilt() const {
+  return built_replica_ids_ &&
+         std::ranges::all_of(context_.shard_states, [this](const ShardState* state) {
+           return state->IsRetired() || built_replica_ids_->contains(state->GetReplicaId());
+         });
 }
 
 // It visits every part, so it is rare.
@@ -105,7 +162,9 @@ void IndexUpdater::ForgetDeletedParts() {
   // A stored part may belong to a replica that has yet to load its manifest.
   index_.RemoveParts(
       [this](PartId id) { return context_.store.HasPart(id) || IsKnownPart(context_, id); });
-  std::erase_if(retry_times_, [now](const auto& element) { return element.second <= now; });
+  std::erase_if(read_failures_, [now](const auto& element) {
+    return element.second.retry_time <= now || element.second.part.expired();
+  });
 }
 
 bool IndexUpdater::IsCovered(const PartIndex::Day& day) const {
@@ -127,8 +186,10 @@ PartIndex::PartList IndexUpdater::ListUncoveredParts(const ShardState& state) co
 
 void IndexUpdater::FillStatus(proto::IndexStatusResponse::Index& status) const {
   status.set_byte_count(index_.GetByteCount());
-  status.set_is_built(is_built_);
-  status.mutable_error()->assign(GetMessage(last_error_));
+  status.set_is_built(IsBuilt());
+  Status error = last_error_;
+  if (!read_failures_.empty()) error.Update(read_failures_.begin()->second.error);
+  status.mutable_error()->assign(GetMessage(error));
   uint64_t row_count = 0;
   uint64_t uncovered_row_count = 0;
   for (const ShardState* state : context_.shard_states) {
@@ -149,14 +210,17 @@ IndexUpdater::Batch IndexUpdater::SelectBatch() {
   };
   if (std::exchange(reset_count_, index_.GetResetCount()) != index_.GetResetCount()) {
     covered_revisions_.clear();
-    is_built_ = false;
+    built_replica_ids_.reset();
   }
+  Batch batch;
   const TimePoint now = context_.GetTime();
   std::set<uint64_t> covered_revisions;
   std::map<PartId, Candidate> candidates;
   size_t due_count = 0;
   for (const ShardState* state : context_.shard_states) {
     if (state->IsRetired()) continue;
+    const bool is_built = built_replica_ids_ && built_replica_ids_->contains(state->GetReplicaId());
+    if (state->IsCaughtUp()) batch.replica_ids.insert(state->GetReplicaId());
     for (const auto& [day_key, day] : state->GetIndex().GetDays() | std::views::reverse) {
       // The older days are left to later batches.
       if (due_count > kMaxBatchPartCount && !IsCovered(day)) continue;
@@ -167,12 +231,13 @@ IndexUpdater::Batch IndexUpdater::SelectBatch() {
         is_covered = false;
         if (!part->stored) continue;
         for (auto& source : index_.ListSources(part->stored->part)) {
-          if (retry_times_.contains(source->GetInfo().id)) continue;
+          const auto failure = read_failures_.find(source->GetInfo().id);
+          if (failure != read_failures_.end() && failure->second.part.lock() == source) continue;
           Candidate& candidate = candidates[source->GetInfo().id];
           candidate.part = std::move(source);
           if (candidate.is_due) continue;
           candidate.is_due =
-              is_idle || now - part->listed_time >= schedule_.max_part_age || !is_built_;
+              is_idle || now - part->listed_time >= schedule_.max_part_age || !is_built;
           due_count += candidate.is_due;
         }
       }
@@ -183,13 +248,13 @@ IndexUpdater::Batch IndexUpdater::SelectBatch() {
 
   uint64_t row_count = 0;
   for (const auto& [id, candidate] : candidates) row_count += candidate.part->GetInfo().row_count;
-  Batch batch;
   for (auto& [id, candidate] : candidates) {
     if (candidate.is_due || row_count >= schedule_.max_waiting_row_count) {
       batch.parts.push_back(std::move(candidate.part));
     }
   }
-  if (index_.GetRuns() == nullptr && batch.parts.size() < schedule_.min_part_count) return {};
+  if (index_.GetRuns() == nullptr && batch.parts.size() < schedule_.min_part_count)
+    batch.parts.clear();
   // Most reads concern the newest days. Adjacent days also get close part numbers, which are
   // smaller to store.
   std::ranges::stable_sort(batch.parts, std::greater(),
@@ -204,6 +269,7 @@ IndexUpdater::Batch IndexUpdater::SelectBatch() {
     buffer_bytes += std::min(info.byte_count, kMaxBufferBytes);
   }
   batch.has_backlog = part_count < batch.parts.size();
+  if (batch.has_backlog) built_replica_ids_.reset();
   batch.parts.resize(part_count);
   return batch;
 }

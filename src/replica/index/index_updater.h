@@ -20,13 +20,18 @@ struct IndexSchedule {
   size_t min_part_count = 1;
   // Ends a batch of parts, all of which stay pinned until their run is written.
   uint64_t max_batch_row_count = 0;
+  // The index is removed unless this many margins of disk space are free, and grows only with one
+  // more. See DiskSpaceMonitor::CheckDerivedDataFits.
+  int margin_count = 1;
 };
 
 // Keeps one LocalIndex up to date with the parts of all replicas on the node.
 class IndexUpdater {
  public:
+  using ReadErrorHandler = std::function<void(PartId, const Status&)>;
+
   IndexUpdater(NodeContext& context, const std::string& name, std::shared_ptr<const IndexKind> kind,
-               IndexSchedule schedule);
+               IndexSchedule schedule, ReadErrorHandler report_read_error);
 
   LocalIndex& GetIndex() { return index_; }
   const LocalIndex& GetIndex() const { return index_; }
@@ -38,27 +43,40 @@ class IndexUpdater {
   struct Batch {
     LocalIndex::PartList parts;
     bool has_backlog = false;
+    std::set<ReplicaId> replica_ids;  // Those that held all their parts at the selection.
   };
 
+  struct ReadFailure {
+    std::weak_ptr<const Part> part;  // Another copy is tried at once.
+    TimePoint retry_time;
+    Status error;
+  };
+
+  // Runs RunUpdates while the disk has space for the index, and otherwise removes the index.
+  Task<> RunSpaceChecks();
+  Status CheckGrowthFits(uint64_t byte_count) const;
   Task<> RunUpdates();
   // Returns whether further parts are waiting.
   Task<StatusOr<bool>> UpdateIndex();
   void ForgetDeletedParts();
   bool IsCovered(const PartIndex::Day& day) const;
+  bool IsBuilt() const;
   Batch SelectBatch();
 
   NodeContext& context_;
   const IndexSchedule schedule_;
+  const ReadErrorHandler report_read_error_;
   LocalIndex index_;
   bool is_loaded_ = false;
-  bool is_built_ = false;
+  // The replicas with whose parts the index has caught up. Unset while it has a backlog.
+  std::optional<std::set<ReplicaId>> built_replica_ids_;
   Status last_error_;
   TimePoint next_cleanup_time_ = TimePoint::min();
   // The revisions at which all merged parts of a day were covered, as of reset_count_.
   std::set<uint64_t> covered_revisions_;
   uint64_t reset_count_ = 0;
   // The parts that could not be read, until they are tried again.
-  std::map<PartId, TimePoint> retry_times_;
+  std::map<PartId, ReadFailure> read_failures_;
   TaskScope tasks_;
 };
 

@@ -23,7 +23,9 @@ IndexSchedule MakeDirectorySchedule(const IndexOptions& options) {
 IndexSchedule MakeFieldSchedule(const IndexOptions& options) {
   return {.max_part_age = 4 * options.idle_delay,
           .max_waiting_row_count = 200'000,
-          .max_batch_row_count = 1'000'000};
+          .max_batch_row_count = 1'000'000,
+          // Every lookup uses the directory, so that is the last to be removed.
+          .margin_count = 2};
 }
 
 std::string MakeFieldIndexName(std::string_view field) {
@@ -32,10 +34,11 @@ std::string MakeFieldIndexName(std::string_view field) {
 
 }  // namespace
 
-NodeIndexes::NodeIndexes(NodeContext& context)
+NodeIndexes::NodeIndexes(NodeContext& context, IndexUpdater::ReadErrorHandler report_read_error)
     : context_(context),
+      report_read_error_(std::move(report_read_error)),
       directory_(context, kDirectoryName, CreateShipmentDirectoryKind(),
-                 MakeDirectorySchedule(context.options.index)) {
+                 MakeDirectorySchedule(context.options.index), report_read_error_) {
   context.on_edit = std::bind_front(&NodeIndexes::InheritCoverage, this);
   tasks_.Spawn(RunSettingsLoop());
 }
@@ -57,7 +60,7 @@ Task<> NodeIndexes::RunSettingsLoop() {
     for (const std::string& field : fields) {
       field_indexes_.try_emplace(field, context_, MakeFieldIndexName(field),
                                  CreateFieldIndexKind(field),
-                                 MakeFieldSchedule(context_.options.index));
+                                 MakeFieldSchedule(context_.options.index), report_read_error_);
     }
     if (const Status status = co_await RemoveOtherDirectories(fields); !status.ok()) {
       LogWarning("removing a dropped index will be retried", {{"error", status}});

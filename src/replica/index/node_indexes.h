@@ -11,7 +11,7 @@ namespace waybill {
 // The local indexes of a node: the shipment directory, and one for each field in the settings.
 class NodeIndexes {
  public:
-  explicit NodeIndexes(NodeContext& context);
+  NodeIndexes(NodeContext& context, IndexUpdater::ReadErrorHandler report_read_error);
   ~NodeIndexes() { context_.on_edit = nullptr; }
 
   // Call it after each change of the topology.
@@ -32,6 +32,7 @@ class NodeIndexes {
   void InheritCoverage(const ShardState& state, const proto::ShardEdit& edit);
 
   NodeContext& context_;
+  const IndexUpdater::ReadErrorHandler report_read_error_;
   IndexUpdater directory_;
   std::map<std::string, IndexUpdater> field_indexes_;
   Signal settings_changed_;

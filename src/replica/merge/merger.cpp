@@ -221,16 +221,21 @@ Task<> Merger::RunMerges(MergeClass merge_class) {
 
 Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs) {
   const ShardState::WorkGuard guard = state_.BeginWork();
-  // A merge only compresses better, so the inputs' size bounds the outputs'.
-  CO_ASSIGN_OR_RETURN(auto reservation,
-                      context_.store.GetDiskSpace().ReserveBytes(SumPartBytes(inputs)));
   Merge merge{.cutoff_us = state_.GetCutoff()};
+  for (const LivePart* input : inputs) merge.inputs.push_back(input->entry);
+  // Rows keep their encoding or get a denser one, so the outputs are about as large at most.
+  DiskSpaceMonitor& disk_space = context_.store.GetDiskSpace();
+  auto reservation = disk_space.ReserveBytes(SumPartBytes(inputs));
+  // A full disk is a problem of its own, and moves the role to a peer.
+  if (!reservation.ok() && !disk_space.IsFull()) {
+    failures_.RecordFailure(merge.inputs, context_.GetTime(), context_.runtime.random);
+  }
+  CO_RETURN_IF_ERROR(reservation.status());
   // While some are missing, the erasures are left to a later merge.
   const auto erasures = state_.GetErasures(state_.GetHashRange()).value_or(nullptr);
   if (erasures != nullptr) merge.erasure_version = erasures->GetVersion();
   std::vector<VisiblePart> pinned_inputs;
   for (const LivePart* input : inputs) {
-    merge.inputs.push_back(input->entry);
     pinned_inputs.emplace_back(input->Pin()).erasures =
         merge.SelectErasures(erasures, input->entry);
     busy_parts_.insert(input->entry.part.id);
@@ -246,7 +251,7 @@ Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs
   const TimePoint start_time = context_.GetTime();
   Status status = co_await WriteOutputs(*running, std::move(pinned_inputs), merge);
   const Duration write_time = context_.GetTime() - start_time;
-  reservation.reset();
+  reservation->reset();
   if (status.ok()) {
     status = co_await context_.store.PublishParts(merge.outputs);
     monitor.reset();

@@ -25,10 +25,15 @@ class LocalIndexTest : public testing::TestWithParam<uint64_t> {
   }
 
   void Restart() {
-    index_.emplace(IndexFiles(process_.GetRuntime(), disk_space_, std::make_shared<PathGuard>(),
-                              kIndexPath, CreateShipmentDirectoryKind(),
-                              [](uint64_t) -> Task<> { co_return; }));
+    index_.emplace(IndexFiles(
+        process_.GetRuntime(), [this](uint64_t byte_count) { return CheckSpace(byte_count); },
+        std::make_shared<PathGuard>(), kIndexPath, CreateShipmentDirectoryKind(),
+        [](uint64_t) -> Task<> { co_return; }));
     ASSERT_EQ(world_.RunTask(index_->Load()), OkStatus());
+  }
+
+  Status CheckSpace(uint64_t byte_count) const {
+    return byte_count <= max_run_bytes_ ? OkStatus() : absl::ResourceExhaustedError("no space");
   }
 
   // Some shipments span several blocks.
@@ -113,8 +118,7 @@ class LocalIndexTest : public testing::TestWithParam<uint64_t> {
   Random& random_ = world_.GetRandom();
   SimulatedProcess& process_ = world_.AddProcess("node");
   SimulatedDisk& disk_ = process_.GetDisk();
-  uint64_t stored_bytes_ = 0;
-  DiskSpaceMonitor disk_space_{process_.GetRuntime(), "/data", stored_bytes_};
+  uint64_t max_run_bytes_ = UINT64_MAX;
   uint64_t part_count_ = 0;
   LocalIndex::PartList parts_;
   std::optional<LocalIndex> index_;
@@ -212,6 +216,43 @@ TEST_P(LocalIndexTest, RemovedPartsFreeTheirSpace) {
   RemoveOldParts(1);
   ASSERT_EQ(world_.RunTask(index_->Compact(false)), OkStatus());
   EXPECT_THAT(ListFiles(), testing::IsEmpty());
+}
+
+TEST_P(LocalIndexTest, LaterRunsAreMergedIfTheOldestDoesNotFit) {
+  do {
+    ASSERT_EQ(world_.RunTask(AddNewParts()), OkStatus());
+  } while (index_->GetRuns()->front()->GetInfo().byte_count < 60 * kKiB);
+  const std::string oldest_path = index_->GetRuns()->front()->GetPath();
+  max_run_bytes_ = index_->GetByteCount();
+  constexpr size_t kRoundCount = 40;
+  for (size_t round = 0; round < kRoundCount; ++round) {
+    ASSERT_EQ(world_.RunTask(AddNewParts()), OkStatus());
+  }
+  EXPECT_EQ(index_->GetRuns()->front()->GetPath(), oldest_path);
+  EXPECT_LT(index_->GetRuns()->size(), kRoundCount / 4);
+  EXPECT_EQ(CountCoveredParts(), parts_.size());
+  ExpectExactMatches();
+}
+
+TEST_P(LocalIndexTest, ClearAfterACancelledUpdateLeavesNoFile) {
+  for (int round = 0; round < 6; ++round) {
+    ASSERT_EQ(world_.RunTask(AddNewParts()), OkStatus());
+    ExpectExactMatches();
+    {
+      std::optional<Status> status;
+      TaskScope update;
+      update.Spawn(World::StoreResult(AddNewParts(), status));
+      const uint64_t end_count = disk_.GetMutationCount() + random_.DrawIndex(30);
+      ASSERT_TRUE(world_.RunUntil([&] { return status || disk_.GetMutationCount() >= end_count; }));
+    }
+    // A job of the cancelled update may create a file during this call, or after it.
+    world_.RunTask(index_->Clear()).IgnoreError();
+    EXPECT_EQ(CountCoveredParts(), 0);
+    EXPECT_EQ(index_->GetRuns(), nullptr);
+    world_.RunFor(1s);
+    ASSERT_EQ(world_.RunTask(index_->Clear()), OkStatus());
+    EXPECT_THAT(ListFiles(), testing::IsEmpty());
+  }
 }
 
 TEST_P(LocalIndexTest, PartWithTheSameIdAndOtherBytesIsNotCovered) {
