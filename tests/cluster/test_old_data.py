@@ -8,6 +8,8 @@ from harness.commands import BINARY_PATH, run_tool, run_waybill, run_waybill_jso
 from harness.disk_faults import describe_directory, wipe_directory
 from harness.etcd import EtcdMembers, erase_etcd
 from harness.golden import (
+    ERASED_LINE,
+    INDEXED_FIELD,
     INPUT_LINES,
     MAX_TRANSFER_RATE,
     assert_holds_golden_events,
@@ -134,6 +136,20 @@ def test_cluster_of_the_previous_release_opens_whole(old_cluster, version, tmp_p
     assert_continues_in_current_version(old_cluster, version, tmp_path)
 
 
+@pytest.mark.parametrize("version", [CURRENT_VERSION])
+def test_cluster_of_the_current_version_opens_whole(old_cluster):
+    cluster = old_cluster
+    cluster.bring_up()
+    [operation] = list_operations(cluster)
+    wait_for_operation(cluster, operation["id"])
+    assert cluster.get_api().post_body(ERASED_LINE).parse_json()["erased"] == 1
+    assert_holds_golden_events(cluster)
+    assert not cluster.run_json_command("index", "add", INDEXED_FIELD, "--wait")["changed"]
+    for name in cluster.list_processes("node"):
+        assert "damaged index" not in cluster.read_log(name)
+    cluster.run_command("verify")
+
+
 @pytest.mark.parametrize("version", OLD_VERSIONS)
 def test_cluster_opens_whole_through_recover(old_cluster, version, tmp_path):
     cluster = old_cluster
@@ -198,7 +214,7 @@ def test_offline_finalize_supersedes_a_paused_older_node(old_cluster):
     assert_holds_golden_events(cluster)
 
 
-@pytest.mark.parametrize("version", OLD_VERSIONS)
+@pytest.mark.parametrize("version", [*OLD_VERSIONS, CURRENT_VERSION])
 def test_backup_of_an_old_release_restores_whole(cluster, tmp_path, version):
     backup_directory = copy_golden_backup(version, tmp_path / "backup")
     assert run_waybill_json("backup", "verify", backup_directory)["ok"]

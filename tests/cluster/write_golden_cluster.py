@@ -10,6 +10,8 @@ from pathlib import Path
 from harness.cluster import Cluster
 from harness.commands import run_tool
 from harness.golden import (
+    ERASED_LINE,
+    INDEXED_FIELD,
     INPUT_LINES,
     MAX_TRANSFER_RATE,
     get_archive_path,
@@ -23,11 +25,13 @@ SPARE_NAME = "node-3"
 
 
 def fill_cluster(cluster: Cluster) -> None:
-    """Leave merged parts, an insert part in a segment, a setting and an unfinished operation."""
+    """Leave parts of each kind, an index, an erasure, a setting and an unfinished operation."""
     set_settings(cluster, max_transfer_rate=MAX_TRANSFER_RATE)
-    send_input(cluster, INPUT_LINES[0::3])
+    send_input(cluster, [*INPUT_LINES[0::3], ERASED_LINE])
     send_input(cluster, INPUT_LINES[1::3])
     wait_until(lambda: all(part["level"] for part in cluster.list_parts(0)), "an insert merge")
+    cluster.run_command("index", "add", INDEXED_FIELD, "--wait")
+    cluster.run_command("erase", "erased")
     send_input(cluster, INPUT_LINES[2::3])
     cluster.run_command("verify")
     cluster.send_signal(signal.SIGSTOP, SPARE_NAME)

@@ -15,6 +15,9 @@ INPUT_LINES = (GOLDEN_DIRECTORY / "events.ndjson").read_bytes().splitlines()
 # The etcd data and the log of a golden cluster contain its ports.
 BASE_PORT = 7400
 MAX_TRANSFER_RATE = "7MiB/s"  # A setting of each golden cluster.
+# From version 4 on, a golden cluster has erased this event, and has an index on this field.
+ERASED_LINE = b'{"shipment_id": "erased", "event_time": "2026-01-01T00:00:00Z"}'
+INDEXED_FIELD = "carrier"
 
 
 def send_input(cluster: Cluster, lines: list[bytes] = INPUT_LINES) -> tuple[int, int]:

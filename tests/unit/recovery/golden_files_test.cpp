@@ -103,7 +103,7 @@ TEST_P(GoldenFilesTest, TheCheckpointAndTheLogRecordsGiveTheManifestOfTheJournal
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, GoldenFilesTest,
-                         testing::Range(kMinClusterVersion, kMaxClusterVersion));
+                         testing::Range(kMinClusterVersion, kMaxClusterVersion + 1));
 
 }  // namespace
 }  // namespace waybill
