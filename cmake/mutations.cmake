@@ -80,6 +80,8 @@ waybill_add_mutation(no_publish_lock backup part_upload.cpp
   "PublishStagedFile(directory_, backup_name_, *file_)" "file_->PublishFile()")
 waybill_add_mutation(early_log_format manifest cluster_state_pages.cpp
   "GetFormatNumbers(topology_->GetMessage().cluster_version())" "kMaxReadableFormats")
+waybill_add_mutation(early_part_format manifest topology.cpp
+  "PartFormat(numbers.part)" "PartFormat(kMaxReadableFormats.part)")
 waybill_add_mutation(early_metadata_format manifest topology.cpp
   "MetadataFormat(numbers.metadata)" "MetadataFormat(kMaxReadableFormats.metadata)")
 waybill_add_mutation(unchecked_finalize manifest upgrade_rules.cpp

@@ -5,6 +5,7 @@ import itertools
 import os
 import random
 import re
+import shutil
 import signal
 import socket
 import struct
@@ -13,21 +14,27 @@ import time
 import pytest
 
 from harness import disk_faults
+from harness.cluster import reserve_cluster
 from harness.commands import BINARY_PATH, start_waybill
 from harness.etcd import erase_etcd
 from harness.etcd_health import wait_until_etcd_is_healthy
-from harness.events import make_batch
+from harness.events import make_batch, make_event, sort_events
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.operations import forget_node
 from harness.recorded_load import record_load
 from harness.releases import (
+    CURRENT_PART_FORMAT,
     CURRENT_VERSION,
+    PREVIOUS_PART_FORMAT,
     PREVIOUS_VERSION,
     get_previous_binary,
 )
+from harness.single_shard import list_entries, save_merged_part
 from harness.upgrades import (
     finalize_upgrade,
     has_current_metadata,
     list_outdated_processes,
+    list_part_formats,
     read_metadata_formats,
     replace_binary,
     restart_processes,
@@ -168,6 +175,7 @@ def test_crash_during_finalize_leaves_it_done_or_not_done(cluster, tmp_path, see
         versions = {PREVIOUS_VERSION}
         while versions == {PREVIOUS_VERSION}:
             assert not has_current_metadata(cluster)
+            assert list_part_formats(cluster) == {PREVIOUS_PART_FORMAT}
             pids = cluster.get_pids()
             with start_finalize(cluster, tmp_path / "finalize"):
                 time.sleep(delay_seconds)
@@ -180,6 +188,7 @@ def test_crash_during_finalize_leaves_it_done_or_not_done(cluster, tmp_path, see
             delay_seconds *= 2
         assert versions == {CURRENT_VERSION}
         wait_until(lambda: has_current_metadata(cluster), "the new format")
+        wait_until(lambda: CURRENT_PART_FORMAT in list_part_formats(cluster), "the new part format")
 
 
 def get_node_version(cluster, name):
@@ -253,5 +262,51 @@ def test_finalize_names_a_launcher_that_was_rolled_back(cluster):
     address = cluster.list_processes()["etcd-1"]["http_url"].removeprefix("http://")
     assert refusal.strip().endswith(f"members at {address}")
     restart_launcher(BINARY_PATH)
-    cluster.pause_processes("etcd-2")
-    assert finalize_upgrade(cluster)["cluster_version"] == CURRENT_VERSION
+    with cluster.pause_processes("etcd-2"):
+        assert finalize_upgrade(cluster)["cluster_version"] == CURRENT_VERSION
+
+
+@pytest.mark.soak
+@mark_known_issue("finalize does not check an etcd launcher that is down")
+def test_finalize_names_a_stopped_launcher_of_the_previous_release(cluster):
+    cluster.run_command("local", "stop", "etcd-1")
+    cluster.run_command("local", "start", "etcd-1", "--binary", get_previous_binary())
+    wait_until_etcd_is_healthy(cluster)
+    cluster.run_command("local", "stop", "etcd-1")
+    result = cluster.run_command("upgrade", "finalize", expected_exit_code=None)
+    with expect_known_issue():
+        assert result.returncode == 1
+
+
+def test_previous_release_does_not_call_a_new_part_corrupt(new_cluster, tmp_path):
+    with reserve_cluster(tmp_path / "source") as source:
+        source.bring_up("--shards", 1)
+        _, [path] = save_merged_part(source, ["node-0"], event_count=10)
+        assert list_part_formats(source) == {CURRENT_PART_FORMAT}
+        shutil.copy(path, tmp_path)
+    cluster, events = new_cluster, make_batch(10)
+    start_previous_release(cluster, "--shards", 1)
+    cluster.get_api().save_events(events)
+    pids = cluster.get_pids()
+    shutil.copy(tmp_path / path.name, cluster.get_data_directory("node-0") / "parts")
+    cluster.run_command("verify", expected_exit_code=None)
+    assert "corrupt" not in [entry["reason"] for entry in list_entries(cluster)]
+    assert sort_events(cluster.get_api().export_events()) == sort_events(events)
+    assert cluster.get_pids() == pids
+
+
+def test_scan_keeps_the_rules_of_its_first_page_across_finalize(cluster):
+    api = cluster.get_api()
+    # As bytes, only the first and the last are within the range.
+    times = ["2026-03-01T12:00:00Z", "2026-03-01T09:00:00-05:00", "2026-03-01T13:00:00Z"]
+    api.save_events([make_event("A", index, eta=eta) for index, eta in enumerate(times)])
+    query = {"where": {"eta": {"gte": "2026-03-01T11:00:00Z"}}, "consistency": "strong"}
+
+    def read_page(**members):
+        return api.run_query("/v1/query", query | members).parse_json()
+
+    old_cursor = read_page(limit=1)["next_cursor"]
+    finalize_upgrade(cluster)
+    new_cursor = read_page(limit=1)["next_cursor"]
+    for cursor, expected_times in (old_cursor, times[2:]), (new_cursor, times[1:]):
+        assert [event["eta"] for event in read_page(cursor=cursor)["events"]] == expected_times

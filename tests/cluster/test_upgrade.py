@@ -12,7 +12,9 @@ from harness.operations import limit_transfers, wait_for_operation
 from harness.power_loss import find_skip_reason, mount_disks
 from harness.recorded_load import record_load
 from harness.releases import (
+    CURRENT_PART_FORMAT,
     CURRENT_VERSION,
+    PREVIOUS_PART_FORMAT,
     get_previous_binary,
 )
 from harness.retention import DAY, get_cutoff, make_aged_events
@@ -25,6 +27,7 @@ from harness.upgrades import (
     finalize_upgrade,
     has_current_metadata,
     list_outdated_processes,
+    list_part_formats,
     replace_binary,
     restart_processes,
     run_rolling_restart,
@@ -36,7 +39,6 @@ from harness.waiting import wait_until
 RETENTION_DAYS = 20_000  # The recorded load's events are younger.
 # The most time between a quarantine entry and the log records of its cause.
 CAUSE_WINDOW = datetime.timedelta(seconds=5)
-RESTART_MESSAGES = {"stopping on a signal", "starting the node"}
 STALL_MESSAGES = {"slow commit", "this machine is slow, and gives up its roles"}
 SKIP_REASON = find_skip_reason()
 
@@ -48,7 +50,7 @@ def list_quarantine_entries(cluster):
 def has_lost_to_takeover(cluster, entry):
     """A stall of a loaded machine causes a takeover, which leaves the old writer's parts in flight.
 
-    A restart logs a takeover too, but must leave no part unless a stall was logged.
+    No other takeover may leave a part.
     """
     entry_time = datetime.datetime.fromisoformat(entry["time"])
     logs = "".join(cluster.read_log(name) for name in cluster.list_processes("node"))
@@ -63,7 +65,7 @@ def has_lost_to_takeover(cluster, entry):
         entry["reason"] == "uncommitted"
         and "can no longer commit" in entry["detail"]
         and "taking over as the writer" in messages
-        and bool(messages & STALL_MESSAGES or not messages & RESTART_MESSAGES)
+        and bool(messages & STALL_MESSAGES)
     )
 
 
@@ -99,6 +101,7 @@ def test_upgrades_and_rollbacks_during_maintenance(new_cluster, tmp_path):
             if expected_outdated_names:
                 cluster.run_command("upgrade", "finalize", expected_exit_code=1)
             assert not has_current_metadata(cluster)
+            assert list_part_formats(cluster) == {PREVIOUS_PART_FORMAT}
             assert cluster.get_api().count_events(to=get_cutoff(cluster).isoformat()) == 0
             run_tool(old_binary, "backup", "verify", backup_directory / str(index))
 
@@ -110,6 +113,7 @@ def test_upgrades_and_rollbacks_during_maintenance(new_cluster, tmp_path):
             wait_for_operation(cluster, operation_id)
         run_tool(BINARY_PATH, "backup", "verify", backup_directory / "finalize")
         wait_until(lambda: has_current_metadata(cluster), "the new format")
+        wait_until(lambda: CURRENT_PART_FORMAT in list_part_formats(cluster), "the new part format")
         assert cluster.get_pids() == pids
         entries = list_quarantine_entries(cluster)
         assert initial_ids <= {entry["id"] for entry in entries}

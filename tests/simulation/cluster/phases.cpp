@@ -78,7 +78,9 @@ const CommittedPart* DrawFilePart(SimulationRun& run, const ShardModel& shard) {
     const auto has_quarantined_copy = [id](const Server* node) {
       return FindQuarantinedParts(node->process.GetDisk()).contains(id);
     };
+    // The model has no event for a row that only moves another one in the order.
     return id.GetOrigin() != PartOrigin::kMerge || !shard.live_parts.contains(id) ||
+           shard.live_parts.at(id)->events.empty() ||
            !shard.hash_range.Contains(shard.live_parts.at(id)->entry.part.hash_range) ||
            std::ranges::any_of(shard.ListNodes(), has_quarantined_copy);
   });

@@ -310,8 +310,7 @@ void Workload::CheckErasedCount(const EventList& saved_events, const WriteResult
   uint64_t min_count = 0;
   uint64_t max_count = 0;
   for (const ModelEvent* event : saved_events) {
-    // A replaced writer can acknowledge a duplicate from a manifest that lacks the erasure.
-    min_count += !scenario_.HasFaults() && std::ranges::any_of(event->erasures, was_acknowledged);
+    min_count += std::ranges::any_of(event->erasures, was_acknowledged);
     max_count += event->IsErased();
   }
   world_.IncrementCounter("erasure.refused_event", result.erased_count);

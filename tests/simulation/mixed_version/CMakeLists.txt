@@ -27,6 +27,7 @@ set_tests_properties(simulator_mixed_version_seeds PROPERTIES TIMEOUT 1800)
 
 set(simulator_main mixed_simulator_main)
 waybill_add_mutation_test(early_log_format "early format")
+waybill_add_mutation_test(early_part_format "early format")
 waybill_add_mutation_test(early_metadata_format "early format")
 waybill_add_mutation_test(unchecked_finalize "finalize")
 

@@ -27,6 +27,18 @@ TEST_F(DisruptionTest, OnlyFailedCoordinatorsMakeNodesCheckEachOther) {
   EXPECT_GT(CountOutageChecks(), 0);
 }
 
+TEST_F(DisruptionTest, ResumedNodeDoesNotRelayWhileItIsBusy) {
+  StartLoad();
+  SimulatedProcess& relay = GetRelay().process;
+  relay.Pause();
+  world_.RunFor(1s);
+  relay.SetSlowness({.cpu_share = 0.1});
+  relay.Resume();
+  EXPECT_LE(MeasureLatencies(700ms).p50 / 1ms, 60);
+  relay.SetSlowness({});
+  FinishLoad();
+}
+
 TEST_F(DisruptionTest, SplitOfAShardWithARelayDelaysNoBatch) {
   StartLoad();
   TaskScope split;

@@ -439,10 +439,16 @@ TEST(SlowRelaySplitTest, CostsHalfASecondAndNoCount) {
 // An expected failure: see docs/known-issues.md. About one seed in twelve exceeds the bound, and
 // any change of timing selects other ones. The counts must be exact with each.
 TEST(SlowRelaySplitTest, KnownIssueSaturatedLinkCostsOverHalfASecond) {
+  const auto measure_wait = [](int seed) {
+    GTEST_FLAG_SET(random_seed, seed);
+    const Duration wait = SlowRelaySplit().MeasureLongestWait(kSaturatedLink.second);
+    EXPECT_LE(wait / 1ms, 800) << "the documented bound, with seed " << seed;
+    return wait;
+  };
+  for (const int seed : {65, 159}) measure_wait(seed);  // The slowest of 200 in release 4.0.0.
   constexpr int kSeedCount = 200;
   for (int seed = 0; seed < kSeedCount; ++seed) {
-    GTEST_FLAG_SET(random_seed, seed);
-    if (SlowRelaySplit().MeasureLongestWait(kSaturatedLink.second) > 500ms) return;
+    if (measure_wait(seed) > 500ms) return;
   }
   FAIL() << "no seed exceeds 500 ms: add kSaturatedLink to the previous test";
 }
