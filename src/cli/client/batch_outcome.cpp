@@ -24,10 +24,14 @@ void BatchOutcome::AddAttempt(const StatusOr<HttpResponse>& response) {
 
 uint64_t BatchOutcome::GetInsertedCount() const { return std::min(inserted_count_, saved_count_); }
 
+uint64_t BatchOutcome::GetErasedCount() const {
+  return std::min(erased_count_, GetDuplicateCount());
+}
+
 uint64_t BatchOutcome::GetUncertainCount() const {
+  const uint64_t stored_count = GetDuplicateCount() - GetErasedCount();
   // A node of release 3 ignores the key, and any node forgets it after a minute.
-  return has_unconfirmed_attempt_ ? GetDuplicateCount()
-                                  : std::min(uncertain_count_, GetDuplicateCount());
+  return has_unconfirmed_attempt_ ? stored_count : std::min(uncertain_count_, stored_count);
 }
 
 Status BatchOutcome::AddCounts(const std::string& body, bool is_success) {
@@ -58,6 +62,7 @@ Status BatchOutcome::AddCounts(const std::string& body, bool is_success) {
     });
   }
   inserted_count_ = std::max(inserted_count_, inserted_count);
+  erased_count_ = std::max(erased_count_, reply.value("erased", uint64_t{0}));
   uncertain_count_ = reply.value("uncertain_duplicates", uint64_t{0});
   saved_count_ = valid_count - unsaved_indexes.size();
   unsaved_indexes_ = std::move(unsaved_indexes);

@@ -27,6 +27,8 @@ class BatchOutcome {
   const Status& GetError() const { return error_; }
   uint64_t GetInsertedCount() const;
   uint64_t GetDuplicateCount() const { return saved_count_ - GetInsertedCount(); }
+  // How many of the duplicates are not stored, because an erasure covers them.
+  uint64_t GetErasedCount() const;
   // How many of the duplicates an attempt may have inserted.
   uint64_t GetUncertainCount() const;
   // Whether an attempt may have inserted events that no response has counted.
@@ -42,6 +44,7 @@ class BatchOutcome {
   Status error_;
   uint64_t inserted_count_ = 0;
   uint64_t saved_count_ = 0;
+  uint64_t erased_count_ = 0;
   uint64_t uncertain_count_ = 0;  // Of the last response.
   // Those that no attempt has confirmed. Absent until a response has had counts.
   std::optional<std::vector<uint64_t>> unsaved_indexes_;

@@ -6,6 +6,7 @@
 #include <deque>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "cli/client/input_batch.h"
 #include "common/bytes.h"
@@ -39,9 +40,18 @@ class BatchStream {
   virtual std::string DescribeWithheldInput() const { return ""; }
   // No ReadBatch waits for more input after this.
   virtual void CloseSource() {}
+  // Returns the descriptions that AddGap has received since the last call. It does not block.
+  std::vector<std::string> TakeGaps() { return std::exchange(gaps_, {}); }
 
  protected:
+  // Reports input that no command will read, once for each gap. The command continues, and fails at
+  // its end. Call it from the constructor or ReadBatch, before a position passes the gap.
+  void AddGap(std::string description) { gaps_.push_back(std::move(description)); }
+
   uint64_t batch_index_ = 0;
+
+ private:
+  std::vector<std::string> gaps_;
 };
 
 // The positions at which an input can resume, each once a batch and all before it are confirmed.

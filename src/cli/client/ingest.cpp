@@ -136,6 +136,7 @@ class Ingester {
                         co_await RunOnWorker(runtime_.workers, Lane::kRead, [this, file_index] {
                           return inputs_.OpenStream(file_index);
                         }));
+    ReportGaps();
     const uint64_t previous_size = read_size_;
     TimePoint notice_time = runtime_.clock.GetTime() + kFirstNoticeDelay;
     while (!stream_->IsAtEnd() && !report_.HasFailed()) {
@@ -144,13 +145,13 @@ class Ingester {
       const bool should_release = stream_->CanReleaseBatches(confirmed_count);
       if (should_release) CO_RETURN_IF_ERROR(SyncRejectedEvents());
       PendingBatch batch{file_index, stream_, stream_->GetBatchIndex()};
-      CO_ASSIGN_OR_RETURN(
-          batch.pieces,
-          co_await RunOnWorker(
-              runtime_.workers, Lane::kRead,
-              [this, release_count = should_release && !options_.is_dry_run ? confirmed_count : 0] {
-                return ReadPieces(release_count);
-              }));
+      StatusOr<std::deque<InputBatch>> pieces = co_await RunOnWorker(
+          runtime_.workers, Lane::kRead,
+          [this, release_count = should_release && !options_.is_dry_run ? confirmed_count : 0] {
+            return ReadPieces(release_count);
+          });
+      ReportGaps();
+      CO_ASSIGN_OR_RETURN(batch.pieces, std::move(pieces));
       read_size_ = previous_size + stream_->GetReadByteCount();
       const bool is_empty = batch.pieces.empty();
       if (!is_empty) co_await DispatchBatch(std::move(batch));
@@ -166,6 +167,10 @@ class Ingester {
       }
     }
     co_return OkStatus();
+  }
+
+  void ReportGaps() {
+    for (std::string& description : stream_->TakeGaps()) report_.AddGap(std::move(description));
   }
 
   // Runs on a worker.

@@ -16,6 +16,7 @@ constexpr size_t kMaxListedRejections = 1000;
 void IngestReport::AddOutcome(const BatchSource& source, const BatchOutcome& outcome) {
   inserted_count_ += outcome.GetInsertedCount();
   duplicate_count_ += outcome.GetDuplicateCount();
+  erased_count_ += outcome.GetErasedCount();
   uncertain_duplicate_count_ += outcome.GetUncertainCount();
   has_unconfirmed_attempt_ |= outcome.HasUnconfirmedAttempt();
   token_ = std::max(token_, outcome.GetToken());
@@ -63,7 +64,17 @@ void IngestReport::AddFailure(InputPosition position, Status error) {
   if (!failure_ || position < failure_->position) failure_ = Failure{position, std::move(error)};
 }
 
+void IngestReport::AddGap(std::string description) {
+  PrintDiagnostic("gap: " + EscapeText(description));
+  ++gap_count_;
+  if (gaps_.size() < kMaxListedRejections) gaps_.push_back(std::move(description));
+}
+
 void IngestReport::CheckRejections() {
+  if (!HasFailed() && gap_count_ > 0) {
+    AddFailure({}, MakeError(StatusCode::kDataLoss, "the input has {}; the first: {}",
+                             FormatCount(gap_count_, "gap"), gaps_.front()));
+  }
   if (is_endless_) return;
   if (!HasFailed()) failure_ = first_data_loss_;
   if (HasFailed() || rejected_count_ == 0 || GetSavedCount() > 0) return;
@@ -108,6 +119,8 @@ Json IngestReport::BuildJsonSummary() const {
                                                     rejection.position.line_number, rejection.field,
                                                     rejection.message));
   }
+  if (erased_count_ > 0) summary["erased"] = erased_count_;
+  if (gap_count_ > 0) summary.update({{"gap_count", gap_count_}, {"gaps", gaps_}});
   if (uncertain_duplicate_count_ > 0) summary["uncertain_duplicates"] = uncertain_duplicate_count_;
   for (const UnsentFile& file : unsent_files_) {
     summary["unsent_files"].push_back({{"kind", GetKindName(file.kind)}, {"path", file.path}});
@@ -127,13 +140,19 @@ Status IngestReport::PrintSummary(OutputFormat format, bool is_retraction) const
   if (format == OutputFormat::kJson) {
     PrintJson(BuildJsonSummary());
   } else {
+    const std::string_view noun = is_retraction ? "retraction" : "event";
     PrintText(fmt::format("Saved {}: {} new, {} already stored.\n",
-                          FormatCount(GetSavedCount(), is_retraction ? "retraction" : "event"),
-                          inserted_count_, duplicate_count_));
+                          FormatCount(GetSavedCount() - erased_count_, noun), inserted_count_,
+                          duplicate_count_ - erased_count_));
     if (uncertain_duplicate_count_ > 0) {
       PrintText(fmt::format("Up to {} of the latter may be new, saved by an unconfirmed attempt.\n",
                             uncertain_duplicate_count_));
     }
+    if (erased_count_ > 0) {
+      PrintText(fmt::format("Did not store {} that an erasure or a retraction covers.\n",
+                            FormatCount(erased_count_, noun)));
+    }
+    for (const std::string& gap : gaps_) PrintText(fmt::format("Gap: {}\n", EscapeText(gap)));
     if (rejected_count_ > 0)
       PrintText(fmt::format("Rejected {}.\n", FormatCount(rejected_count_, "invalid event")));
     if (!token_.empty()) PrintText(fmt::format("Token: {}\n", EscapeText(token_)));
@@ -142,6 +161,7 @@ Status IngestReport::PrintSummary(OutputFormat format, bool is_retraction) const
     PrintDiagnostic(EscapeText(file.FormatAdvice(is_retraction ? "retract" : "ingest")));
   }
   if (!failure_) return OkStatus();
+  if (gap_count_ > 0 && absl::IsDataLoss(failure_->error)) return failure_->error;
   const InputPosition position = failure_->position;
   std::string detail = "Sending the input again is safe: each event is stored once.";
   if (!is_endless_ && position > InputPosition() && GetSavedCount() > 0) {

@@ -48,6 +48,8 @@ class IngestReport {
   void AddPrintedEvents(uint64_t count) { inserted_count_ += count; }
   void AddRejectedLines(const BatchSource& source,
                         const std::vector<BatchOutcome::RejectedLine>& lines);
+  // Prints description to standard error. See BatchStream::AddGap.
+  void AddGap(std::string description);
   void SetUnsentFiles(std::vector<UnsentFile> files) { unsent_files_ = std::move(files); }
 
   bool HasFailed() const { return failure_.has_value(); }
@@ -60,7 +62,8 @@ class IngestReport {
   const std::string& GetInputName(const BatchSource& source) const;
   uint64_t GetSavedCount() const { return inserted_count_ + duplicate_count_; }
 
-  // Records a failure if every event was rejected, or if a rejection may hide other events.
+  // Records a failure if the input has a gap, if every event was rejected, or if a rejection may
+  // hide other events.
   void CheckRejections();
   // Returns the failure, if there is one.
   Status PrintSummary(OutputFormat format, bool is_retraction) const;
@@ -89,11 +92,14 @@ class IngestReport {
   bool is_endless_;
   uint64_t inserted_count_ = 0;
   uint64_t duplicate_count_ = 0;
+  uint64_t erased_count_ = 0;  // Of duplicate_count_, those that an erasure covers.
   // Of duplicate_count_, those that an unconfirmed attempt of this command may have inserted.
   uint64_t uncertain_duplicate_count_ = 0;
   bool has_unconfirmed_attempt_ = false;
   uint64_t rejected_count_ = 0;
   std::vector<Rejection> rejections_;  // The first few.
+  uint64_t gap_count_ = 0;
+  std::vector<std::string> gaps_;  // The first few.
   std::string token_;
   std::optional<Failure> failure_;
   std::optional<Failure> first_data_loss_;  // A rejection that fails the command at its end.
