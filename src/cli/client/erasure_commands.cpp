@@ -7,6 +7,7 @@
 #include "cli/client/json_members.h"
 #include "event/event_parser.h"
 #include "event/json_reader.h"
+#include "event/utf8.h"
 #include "process/run_task.h"
 
 namespace waybill {
@@ -23,8 +24,8 @@ struct ErasurePlan {
 
 Task<StatusOr<ErasurePlan>> PlanErasure(HttpClient& client, Json body) {
   body["dry_run"] = true;
-  CO_ASSIGN_OR_RETURN(const std::string text,
-                      co_await client.FetchBody(MakeJsonRequest(kErasePath, body)));
+  CO_ASSIGN_OR_RETURN(HttpRequest request, MakeJsonRequest(kErasePath, body));
+  CO_ASSIGN_OR_RETURN(const std::string text, co_await client.FetchBody(std::move(request)));
   ErasurePlan plan;
   JsonReader reader;
   const auto read_member = [&](std::string_view key, JsonValue& value) {
@@ -56,7 +57,7 @@ Task<Status> EraseShipments(HttpClient& client, Json body, Json& result) {
                           .body = std::move(plan.later_lines)});
     }
   }
-  requests.push_back(MakeJsonRequest(kErasePath, body));
+  CO_ASSIGN_OR_RETURN(requests.emplace_back(), MakeJsonRequest(kErasePath, body));
   for (HttpRequest& request : requests) {
     CO_ASSIGN_OR_RETURN(const Json response, co_await FetchJson(client, std::move(request)));
     result["token"] = std::max(FormatCell(result, "token"), FormatCell(response, "token"));
@@ -66,7 +67,10 @@ Task<Status> EraseShipments(HttpClient& client, Json body, Json& result) {
 }
 
 Task<StatusOr<Json>> EraseAllShipments(Runtime& runtime, const EraseOptions& options) {
-  for (const std::string& id : options.shipment_ids) CO_RETURN_IF_ERROR(ValidateShipmentId(id));
+  for (const std::string& id : options.shipment_ids) {
+    CO_RETURN_IF_ERROR(ValidateShipmentId(id));
+    CO_RETURN_IF_ERROR(AddContext(ValidateUtf8(id), "a shipment id"));
+  }
   CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, options.connection));
   Json body = Json::object();
   if (!options.from.empty()) body["from"] = options.from;

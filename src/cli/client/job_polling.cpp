@@ -15,7 +15,7 @@ Task<StatusOr<Json>> PollJob(Runtime& runtime, HttpClient& client, std::string t
                              std::function<bool(const Json&)> is_done,
                              std::function<std::string(const Json&)> format_progress,
                              std::function<void(const StatusOr<HttpResponse>&)> on_attempt) {
-  HttpRequest request = MakeJsonRequest(target, body);
+  CO_ASSIGN_OR_RETURN(HttpRequest request, MakeJsonRequest(target, body));
   request.on_attempt = std::move(on_attempt);
   while (true) {
     const TimePoint start_time = runtime.clock.GetTime();

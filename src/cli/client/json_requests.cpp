@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "event/utf8.h"
 #include "process/run_task.h"
 
 namespace waybill {
@@ -13,13 +14,23 @@ Task<StatusOr<Json>> ConnectAndFetchJson(Runtime& runtime, const ConnectionOptio
   co_return co_await FetchJson(*client, request);
 }
 
+Status ValidateStrings(const Json& value) {
+  if (value.is_string()) return ValidateUtf8(value.get_ref<const std::string&>());
+  if (!value.is_structured()) return OkStatus();
+  for (const auto& member : value.items()) {
+    RETURN_IF_ERROR(ValidateUtf8(member.key()));
+    const Status status = ValidateStrings(member.value());
+    RETURN_IF_ERROR(value.is_object() ? AddContext(status, member.key()) : status);
+  }
+  return OkStatus();
+}
+
 }  // namespace
 
-HttpRequest MakeJsonRequest(const std::string& target, const Json& body) {
-  return {.method = "POST",
-          .target = target,
-          .content_type = "application/json",
-          .body = body.dump(-1, ' ', false, Json::error_handler_t::replace)};
+StatusOr<HttpRequest> MakeJsonRequest(const std::string& target, const Json& body) {
+  RETURN_IF_ERROR(ValidateStrings(body));
+  return HttpRequest{
+      .method = "POST", .target = target, .content_type = "application/json", .body = body.dump()};
 }
 
 Task<StatusOr<Json>> FetchJson(HttpClient& client, HttpRequest request) {
@@ -30,11 +41,18 @@ Task<StatusOr<Json>> FetchJson(HttpClient& client, HttpRequest request) {
 }
 
 Task<StatusOr<Json>> PostJson(HttpClient& client, const std::string& target, const Json& body) {
-  return FetchJson(client, MakeJsonRequest(target, body));
+  CO_ASSIGN_OR_RETURN(HttpRequest request, MakeJsonRequest(target, body));
+  co_return co_await FetchJson(client, std::move(request));
 }
 
 StatusOr<Json> FetchJsonObject(const ConnectionOptions& options, const HttpRequest& request) {
   return RunTask(ConnectAndFetchJson, options, request);
+}
+
+StatusOr<Json> FetchJsonObject(const ConnectionOptions& options,
+                               const StatusOr<HttpRequest>& request) {
+  RETURN_IF_ERROR(request.status());
+  return FetchJsonObject(options, *request);
 }
 
 }  // namespace waybill

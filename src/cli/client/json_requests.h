@@ -7,8 +7,8 @@
 
 namespace waybill {
 
-// A POST of body.
-HttpRequest MakeJsonRequest(const std::string& target, const Json& body);
+// A POST of body. Fails if a string of body is not UTF-8.
+StatusOr<HttpRequest> MakeJsonRequest(const std::string& target, const Json& body);
 
 // Returns the JSON object that answers request.
 Task<StatusOr<Json>> FetchJson(HttpClient& client, HttpRequest request);
@@ -16,5 +16,7 @@ Task<StatusOr<Json>> PostJson(HttpClient& client, const std::string& target, con
 
 // As FetchJson, but blocks, and uses a client of its own.
 StatusOr<Json> FetchJsonObject(const ConnectionOptions& options, const HttpRequest& request);
+StatusOr<Json> FetchJsonObject(const ConnectionOptions& options,
+                               const StatusOr<HttpRequest>& request);
 
 }  // namespace waybill

@@ -11,6 +11,7 @@
 #include "cli/coordinator_call.h"
 #include "cli/key_file.h"
 #include "cli/local/local_cluster.h"
+#include "event/utf8.h"
 #include "gateway/auth/key_limit.h"
 #include "gateway/auth/key_text.h"
 #include "gateway/json/key_json.h"
@@ -23,7 +24,7 @@ constexpr Duration kRevocationTimeout = 5s;
 // For a key that a proxy's attempt may have created to reach a node.
 constexpr Duration kNewKeyTimeout = 3s;
 
-HttpRequest MakeHttpRequest(const proto::KeyChange& change) {
+StatusOr<HttpRequest> MakeHttpRequest(const proto::KeyChange& change) {
   if (change.has_added()) {
     const proto::ApiKey& key = change.added();
     Json body = {{"role", GetKeyRoleName(key.role())},
@@ -32,10 +33,11 @@ HttpRequest MakeHttpRequest(const proto::KeyChange& change) {
     RenderKeyLimit(key, body);
     return MakeJsonRequest("/v1/keys", body);
   }
-  if (!change.has_revoked_id()) return {.target = "/v1/keys"};
-  return {.method = "POST",
-          .target = fmt::format("/v1/keys/{}/revoke?force={}", FormatKeyId(change.revoked_id()),
-                                change.should_force())};
+  if (!change.has_revoked_id()) return HttpRequest{.target = "/v1/keys"};
+  return HttpRequest{
+      .method = "POST",
+      .target = fmt::format("/v1/keys/{}/revoke?force={}", FormatKeyId(change.revoked_id()),
+                            change.should_force())};
 }
 
 struct AttemptResults {
@@ -48,7 +50,7 @@ Task<StatusOr<Json>> SendOverHttp(Runtime& runtime, const ConnectionOptions& con
   CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, connection));
   // The first key would end this client's access to such a cluster.
   CO_RETURN_IF_ERROR(client->CheckKeyTransport());
-  HttpRequest request = MakeHttpRequest(change);
+  CO_ASSIGN_OR_RETURN(HttpRequest request, MakeHttpRequest(change));
   request.on_attempt = [&](const StatusOr<HttpResponse>& response) {
     results.has_unconfirmed_attempt |= MayHaveTakenEffect(response);
     results.is_unauthorized = response.ok() && response->status_code == 401;
@@ -129,8 +131,10 @@ Status AddKeyLimit(const KeysOptions& options, proto::ApiKey& key) {
     members.push_back(R"("where":)" + where);
   }
   if (!options.fields.empty()) {
-    members.push_back(R"("fields":)" +
-                      Json(options.fields).dump(-1, ' ', false, Json::error_handler_t::replace));
+    for (const std::string& name : options.fields) {
+      RETURN_IF_ERROR(AddContext(ValidateUtf8(name), "--fields"));
+    }
+    members.push_back(R"("fields":)" + Json(options.fields).dump());
   }
   const std::string json = fmt::format("{{{}}}", fmt::join(members, ","));
   JsonReader reader;

@@ -89,7 +89,7 @@ class Mirror {
 
   // Resolves to the target's cluster id.
   Task<StatusOr<std::string>> PostPage(std::string body) {
-    HttpRequest request = MakeJsonRequest(std::string(kChangesPath), Json());
+    CO_ASSIGN_OR_RETURN(HttpRequest request, MakeJsonRequest(std::string(kChangesPath), Json()));
     request.body = std::move(body);
     CO_ASSIGN_OR_RETURN(const HttpResponse response,
                         co_await SendRequest(target_, request, "the target"));

@@ -138,7 +138,7 @@ Status RunSubmitOperation(const SubmitOptions& options, OutputFormat format) {
   if (options.should_verify_all) body["verify_all"] = true;
   if (!options.tie_order.empty()) body["tie_order"] = options.tie_order;
   for (const auto& [name, value] : options.restore_filter) body[name] = value;
-  const HttpRequest request = MakeJsonRequest(kOperationsTarget, body);
+  ASSIGN_OR_RETURN(const HttpRequest request, MakeJsonRequest(kOperationsTarget, body));
   const std::string retry_hint =
       options.is_dry_run
           ? ""

@@ -39,21 +39,25 @@ void AddClusterCommands(CommandSet& commands) {
   auto& options = commands.CreateOptions<PartsOptions>();
   CLI::App& parts = AddClientCommand(commands, "parts", "List a shard's parts", options, RunParts);
   parts.add_option("--shard", options.shard_id, "Shard id")->required();
-  parts.add_option("--node", options.node_name, "Show the file paths on this node");
+  parts.add_option("--node", options.node_name, "Show the file paths on this node")
+      ->check(CheckNotEmpty);
 }
 
 void AddRepairCommands(CommandSet& commands) {
   auto& verify_options = commands.CreateOptions<VerifyOptions>();
   CLI::App& verify = AddClientCommand(
       commands, "verify", "Check every part on every replica, and heal", verify_options, RunVerify);
-  verify.add_option("--shard", verify_options.shard_id, "Shard id; by default, every shard");
-  verify.add_option("--job", verify_options.job_id, "Follow this earlier job");
+  verify.add_option("--shard", verify_options.shard_id, "Shard id; by default, every shard")
+      ->check(CheckNotEmpty);
+  verify.add_option("--job", verify_options.job_id, "Follow this earlier job")
+      ->check(CheckNotEmpty);
 
   CLI::App& group = commands.AddGroup("quarantine", "Manage the parts that nodes have set aside");
   auto& options = commands.CreateOptions<QuarantineOptions>();
   const auto add_command = [&](const std::string& name, const std::string& description, auto run) {
     CLI::App& command = AddClientCommand(commands, name, description, options, run, &group);
-    command.add_option("--node", options.node_name, "Node name; by default, every node");
+    command.add_option("--node", options.node_name, "Node name; by default, every node")
+        ->check(CheckNotEmpty);
     command.add_option("id", options.entry_id, "Entry id");
     return &command;
   };

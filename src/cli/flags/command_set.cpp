@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <span>
 #include <string>
 
 #include "cli/flags/command_line.h"
@@ -57,6 +58,33 @@ void ReadIntegersAsDecimal(CLI::App& command) {
   }
 }
 
+// With allow_extra_args, CLI11 would read the argument [A,B] as the two values A and B. A list that
+// never reaches its minimum size also takes every further argument, and leaves each as it is.
+void ReadPositionalsLiterally(CLI::App& command) {
+  constexpr int kUnlimitedCount = CLI::detail::expected_max_vector_size;
+  for (CLI::Option* const option : command.get_options()) {
+    if (!option->get_positional()) continue;
+    if (!option->get_required()) option->check(CheckNotEmpty);
+    if (!option->get_allow_extra_args()) continue;
+    option->take_all()->expected(kUnlimitedCount, kUnlimitedCount)->allow_extra_args(false);
+  }
+  for (CLI::App* const subcommand : command.get_subcommands(nullptr)) {
+    ReadPositionalsLiterally(*subcommand);
+  }
+}
+
+// CLI11 would drop the argument ++, and give --flag= the next argument as its value.
+void CheckAmbiguousArguments(std::span<const char* const> arguments) {
+  for (const std::string_view argument : arguments) {
+    if (argument == "--") return;
+    if (argument == "++") throw CLI::ValidationError("the argument ++ must follow --");
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      throw CLI::ValidationError(std::string(argument.substr(0, argument.size() - 1)),
+                                 CheckNotEmpty(""));
+    }
+  }
+}
+
 CLI::App* FindSelectedCommand(CLI::App& root) {
   CLI::App* selected = &root;
   while (!selected->get_subcommands().empty()) selected = selected->get_subcommands().front();
@@ -105,7 +133,9 @@ void CommandSet::AddConfigFlag(CLI::App& command, std::vector<std::string> requi
 
 const CommandSet::Command& CommandSet::ParseArguments(int argument_count,
                                                       const char* const* arguments) {
+  CheckAmbiguousArguments({arguments, size_t(argument_count)});
   ReadIntegersAsDecimal(root_);
+  ReadPositionalsLiterally(root_);
   try {
     root_.parse(argument_count, arguments);
   } catch (const CLI::ExtrasError&) {

@@ -174,8 +174,10 @@ void AddUpgradeCommands(CommandSet& commands) {
 
 void AddSubmitFlags(CLI::App& command, SubmitOptions& options) {
   command.add_flag("--wait", options.should_wait, "Show the progress until the operation ends");
-  command.add_option("--request-id", options.request_id,
-                     "Repeating a command with the same text returns the first one's operation");
+  command
+      .add_option("--request-id", options.request_id,
+                  "Repeating a command with the same text returns the first one's operation")
+      ->check(CheckNotEmpty);
 }
 
 void AddOperationCommands(CommandSet& commands) {
