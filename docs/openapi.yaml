@@ -1133,7 +1133,7 @@ components:
     Error:
       description: |
         400 for invalid input or a refused change; 401 for a missing, unknown or revoked key; 403
-        for too low a role or a foreign web origin; 404, 405, 408, 409, 413, 415, 431, 500 and 501
+        for too low a role or a foreign web origin; 404, 405, 408, 409, 413, 415, 421, 431, 500 and 501
         as in HTTP. 429 and 503 are retryable, except for the timeout of a query.
       headers:
         Retry-After: {$ref: "#/components/headers/Retry-After"}
@@ -1291,7 +1291,7 @@ components:
           type: string
           enum: [invalid_argument, unauthenticated, permission_denied, not_found, method_not_allowed,
                  request_timeout, conflict, gone, limit_exceeded, unsupported_media_type, overloaded,
-                 header_too_large, internal, not_implemented, unavailable, tls_required]
+                 header_too_large, internal, not_implemented, unavailable, tls_required, wrong_cluster]
         message: {type: string}
         retryable: {type: boolean}
         retry_after_ms: {type: integer, description: Present if the error is retryable.}

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <boost/beast/core/string.hpp>
 
+#include "common/integer_text.h"
 #include "event/json_text.h"
-#include "gateway/auth/audit_log.h"
 #include "gateway/gateway_metrics.h"
 #include "gateway/media_types.h"
 #include "gateway/routes.h"
@@ -126,7 +126,7 @@ std::optional<ServerResponse> Gateway::CheckHeader(ServerRequest& request, bool 
 }
 
 std::optional<ServerResponse> Gateway::CheckAccess(const ServerRequest& request, const Route* route,
-                                                   bool has_body) const {
+                                                   bool has_body) {
   proto::KeyRole role = route != nullptr ? route->required_role : proto::KEY_ROLE_NONE;
   if (auto refusal = access_.CheckOrigin(request, role)) return refusal;
   const auto find_key = [&] { return FindRequestKey(request, router_.GetLastKnownTopology()); };
@@ -137,14 +137,21 @@ std::optional<ServerResponse> Gateway::CheckAccess(const ServerRequest& request,
   }
   std::optional<ServerResponse> refusal = CheckKey(request, role);
   if (route != nullptr && IsAudited(*route) && (!refusal || refusal->status_code == 403)) {
-    LogAuditedRequest(request, *route, find_key().get(), /*is_allowed=*/!refusal);
+    audit_log_.LogRequest(request, *route, find_key().get(), /*is_allowed=*/!refusal);
   }
   return refusal;
 }
 
 std::optional<ServerResponse> Gateway::CheckKey(const ServerRequest& request,
                                                 proto::KeyRole required_role) const {
-  return access_.CheckKey(request, required_role, router_.GetLastKnownTopology());
+  const Topology* const topology = router_.GetLastKnownTopology();
+  // Another cluster's 401 would be final for the client.
+  if (topology != nullptr && !request.cluster_id.empty() &&
+      ParseInteger<ClusterId>(request.cluster_id, 16) != topology->GetClusterId()) {
+    return MakeErrorResponse(421, fmt::format("this node is not of the cluster {}, which {} names",
+                                              QuoteText(request.cluster_id), kClusterHeaderName));
+  }
+  return access_.CheckKey(request, required_role, topology);
 }
 
 std::optional<ServerResponse> Gateway::PrepareCall(const RouteMatch& match, ServerRequest& request,
@@ -192,15 +199,22 @@ Task<ServerResponse> Gateway::HandleRequest(ServerRequest& request) {
   std::optional<EndpointCall> call;
   if (auto response = PrepareCall(match, request, call)) co_return std::move(*response);
   StatusOr<ServerResponse> response = co_await route->handler(*call);
-  if (!response.ok()) co_return MakeErrorResponse(call->scope.RedactError(response.status()));
-  if (const TimeCover& times = call->parameters.GetLocalTimes(); !times.IsEmpty()) {
+  if (const TimeCover& times = call->parameters.GetLocalTimes();
+      response.ok() && !times.IsEmpty()) {
     const absl::TimeZone time_zone = call->parameters.GetTimeZone()->value_or(absl::TimeZone());
     const Status status = co_await router_.GetZoneVerifier().CheckLocalTimes(time_zone, times);
-    if (!status.ok()) co_return MakeErrorResponse(call->scope.RedactError(status));
+    if (!status.ok()) response = status;
+  }
+  // A read may have outlasted its key. A change has had its effect, which its response must report.
+  if (route->IsRead()) {
+    if (auto refusal = CheckKey(request, route->required_role)) co_return std::move(*refusal);
+  }
+  if (!response.ok()) response = MakeErrorResponse(call->scope.RedactError(response.status()));
+  if (call->cluster_id != 0) {
+    fmt::format_to(std::back_inserter(response->extra_headers), "{}: {:016x}\r\n",
+                   kClusterHeaderName, call->cluster_id);
   }
   if (response->stream) {
-    // A stream must not fail before its first bytes, whose search may have taken long.
-    if (auto refusal = CheckKey(request, route->required_role)) co_return std::move(*refusal);
     response->stream = std::make_unique<AuthorizedStream>(
         std::move(response->stream),
         [this, &request, role = route->required_role] { return !CheckKey(request, role); });

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "gateway/auth/access_policy.h"
+#include "gateway/auth/audit_log.h"
 #include "gateway/load_balancer_drain.h"
 #include "http/http_server.h"
 #include "metrics/metric_set.h"
@@ -11,10 +12,6 @@
 #include "router/router.h"
 
 namespace waybill {
-
-struct EndpointCall;
-struct Route;
-struct RouteMatch;
 
 // The public HTTP API of one node.
 class Gateway {
@@ -42,11 +39,12 @@ class Gateway {
 
  private:
   std::optional<ServerResponse> CheckHeader(ServerRequest& request, bool has_body);
+  // Also refuses a request that names another cluster.
   std::optional<ServerResponse> CheckKey(const ServerRequest& request,
                                          proto::KeyRole required_role) const;
   // Checks the origin and the key, and logs an audited request. route may be null.
   std::optional<ServerResponse> CheckAccess(const ServerRequest& request, const Route* route,
-                                            bool has_body) const;
+                                            bool has_body);
   // Makes the checks that need no body. Returns a response, or sets call for the route's handler.
   std::optional<ServerResponse> PrepareCall(const RouteMatch& match, ServerRequest& request,
                                             std::optional<EndpointCall>& call);
@@ -59,6 +57,7 @@ class Gateway {
   const SharedTopology& topology_;
   std::function<bool()> is_ready_;
   const AccessPolicy access_;
+  AuditLog audit_log_{runtime_.clock};
   Budget export_budget_;
   std::vector<MetricSource> metric_sources_ = {std::bind_front(&Gateway::AddMetrics, this)};
   ScrapeJobs scrape_jobs_{runtime_.workers};

@@ -5,6 +5,7 @@
 #include "common/integer_text.h"
 #include "event/json_text.h"
 #include "event/timestamp.h"
+#include "event/utf8.h"
 
 namespace waybill {
 namespace {
@@ -68,6 +69,9 @@ Status Parameters::AddValue(std::string_view name, std::string value,
   }
   if (FindValue(name) != nullptr) {
     return MakeError(StatusCode::kInvalidArgument, "parameter {} is repeated", QuoteText(name));
+  }
+  if (const Status status = ValidateUtf8(value); !status.ok()) {
+    return AddContext(status, "parameter " + QuoteText(name));
   }
   entries_.push_back({*accepted_name, std::move(value)});
   return OkStatus();

@@ -7,6 +7,7 @@
 #include "event/json_number.h"
 #include "event/timestamp.h"
 #include "gateway/cursor.h"
+#include "router/read_continuation.h"
 
 namespace waybill {
 namespace {
@@ -54,8 +55,13 @@ Status LoadReadOptions(const EndpointCall& call, proto::ReadOptions& options) {
   call.scope.RestrictRead(options);
   options.set_consistency(kLevels[level_index]);
   ASSIGN_OR_RETURN(const proto::LogPosition token, GetTokenPosition(call));
-  options.set_token_index(token.index());
-  if (token.history_id() != 0) *options.mutable_token_position() = token;
+  if (!call.scope.IsLimited()) {
+    options.set_token_index(token.index());
+    if (token.history_id() != 0) *options.mutable_token_position() = token;
+  } else if (token.index() != 0) {
+    // Whether a forged token is accepted would reveal the log's index, and so others' writes.
+    RequireNewestVersion(kUnknownVersion, options);
+  }
   return LoadTimeRange(call.parameters, options);
 }
 
@@ -93,8 +99,13 @@ Status ReadJsonBody(EndpointCall& call, JsonReader& reader,
   }
   std::set<std::string_view> visited_keys;
   return reader.ReadDocument(body, body.size(), [&](std::string_view key, JsonValue& value) {
-    if (value.IsNull()) return OkStatus();
     const std::string context = "member " + QuoteText(key);
+    if (value.IsNull()) {
+      // A client has neither before its first page or write. Any other null may be a caller's
+      // missing value, and the default of a limit is no limit.
+      if (key == "cursor" || key == "token") return OkStatus();
+      return AddContext(absl::InvalidArgumentError("it is null; omit it for its default"), context);
+    }
     if (std::ranges::find(member_names, key) != member_names.end()) {
       const bool is_first = visited_keys.insert(key).second;
       return AddContext(is_first ? visit(key, value) : absl::InvalidArgumentError("duplicate key"),

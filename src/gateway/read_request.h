@@ -28,7 +28,7 @@ Status ReadParameterText(JsonReader& reader, JsonValue& value, std::string_view&
 using MemberVisitor = absl::FunctionRef<Status(std::string_view key, JsonValue& value)>;
 
 // Reads the JSON object in the request body. Each member named in member_names goes to visit; the
-// others become parameters. A null member is ignored.
+// others become parameters. Only "cursor" and "token" may be null, which is ignored.
 Status ReadJsonBody(EndpointCall& call, JsonReader& reader,
                     std::initializer_list<std::string_view> member_names, MemberVisitor visit);
 

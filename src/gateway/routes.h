@@ -21,6 +21,7 @@ struct Route {
   NameList media_types;  // Of the request body.
 
   bool HasArgument() const { return path.ends_with('/'); }
+  bool IsRead() const { return method == "GET" || required_role == proto::KEY_ROLE_LIMITED_READ; }
   bool AcceptsMethod(std::string_view name) const {
     return name == method || (method == "GET" && name == "HEAD") ||
            (handler == nullptr && name == "OPTIONS");

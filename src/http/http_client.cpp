@@ -167,6 +167,18 @@ HttpClient::Endpoint& HttpClient::SelectEndpoint(const Endpoint* previous,
   return *best;
 }
 
+Status HttpClient::CheckCluster(const Endpoint& endpoint, const HttpResponse& response) {
+  if (options_.cluster_id.empty()) options_.cluster_id = response.cluster_id;
+  // A request that preceded the first response has named no cluster.
+  const bool is_foreign = response.cluster_id.empty()
+                              ? response.status_code == 421 && !options_.cluster_id.empty()
+                              : response.cluster_id != options_.cluster_id;
+  if (!is_foreign) return OkStatus();
+  return MakeError(StatusCode::kFailedPrecondition,
+                   "{} is not a node of cluster {}, which answered this command first",
+                   endpoint.address, options_.cluster_id);
+}
+
 Task<StatusOr<HttpResponse>> HttpClient::SendAttempt(Endpoint& endpoint, const HttpRequest& request,
                                                      CallProgress& progress) {
   std::unique_ptr<HttpConnection> connection;
@@ -185,6 +197,10 @@ Task<StatusOr<HttpResponse>> HttpClient::SendAttempt(Endpoint& endpoint, const H
 
   const TimePoint start_time = runtime_.clock.GetTime();
   auto response = co_await connection->RunExchange(request, options_, progress.has_streamed);
+  if (const Status status = response.ok() ? CheckCluster(endpoint, *response) : OkStatus();
+      !status.ok()) {
+    response = status;
+  }
   endpoint.skip_until = response.ok() ? TimePoint::min() : runtime_.clock.GetTime() + kSkipDuration;
   if (response.ok()) {
     endpoint.avoid_until = TimePoint::min();

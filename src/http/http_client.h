@@ -17,6 +17,7 @@ struct HttpResponse {
   unsigned status_code = 0;
   std::string body;
   std::string endpoint_address;  // The HOST:PORT that answered.
+  std::string cluster_id;        // Empty from a proxy, or from a node before release 4.1.
 };
 
 struct HttpRequest {
@@ -52,7 +53,8 @@ struct HttpClientOptions {
   // Called before a request, at most every two seconds, and after a TLS failure. If it then gives
   // tls other credentials, the request is retried.
   std::function<void()> reload_tls;
-  std::string api_key;  // Sent with each request unless it is empty.
+  std::string api_key;     // Sent with each request unless it is empty.
+  std::string cluster_id;  // Likewise. If it is empty, the first response that has one sets it.
   EndpointSelection selection = EndpointSelection::kRoundRobin;
   // An attempt fails when its connection has moved no byte in either direction for this long.
   Duration attempt_timeout = 10s;
@@ -85,8 +87,8 @@ class HttpClient {
   // Retries on the next endpoint after a connection error, a timeout, a 408, 429, 502, 503 or 504,
   // so request must be idempotent. Returns the response of the last attempt, whatever its status
   // code, or kUnavailable or kDeadlineExceeded if that attempt got none. Fails with
-  // kFailedPrecondition once TLS has failed with every endpoint. The client must
-  // outlive the task.
+  // kFailedPrecondition once every endpoint has failed TLS or is of another cluster. The client
+  // must outlive the task.
   Task<StatusOr<HttpResponse>> SendRequest(HttpRequest request);
 
   // As SendRequest, but returns the body of a 200 response and ConvertToStatus of any other.
@@ -98,7 +100,7 @@ class HttpClient {
     bool has_streamed = false;
     size_t timeout_count = 0;                          // Of the last attempts in a row.
     std::optional<TimePoint> deadline;                 // For retries. The first attempt sets it.
-    std::vector<const Endpoint*> untrusted_endpoints;  // TLS has failed with each.
+    std::vector<const Endpoint*> untrusted_endpoints;  // Each has failed TLS, or is foreign.
     size_t tls_failure_count = 0;
   };
 
@@ -109,6 +111,8 @@ class HttpClient {
   // Returns the next endpoint in rotation that is not previous and has not just failed. If there is
   // none, returns the one that failed least recently. Never returns an untrusted one.
   Endpoint& SelectEndpoint(const Endpoint* previous, const CallProgress& progress);
+  // Fails with kFailedPrecondition if response is of another cluster than the first response.
+  Status CheckCluster(const Endpoint& endpoint, const HttpResponse& response);
   Task<StatusOr<HttpResponse>> SendAttempt(Endpoint& endpoint, const HttpRequest& request,
                                            CallProgress& progress);
 

@@ -24,11 +24,16 @@ constexpr int kProgressChecksPerTimeout = 16;
 constexpr Duration kMaxProgressCheckInterval = 1s;
 
 std::string FormatRequestHeader(const HttpRequest& request, std::string_view address,
-                                std::string_view api_key) {
+                                const HttpClientOptions& options) {
   std::string header = fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\nUser-Agent: {}\r\n",
                                    request.method, request.target, address, kCommandUserAgent);
   const auto output = std::back_inserter(header);
-  if (!api_key.empty()) fmt::format_to(output, "Authorization: Bearer {}\r\n", api_key);
+  if (!options.api_key.empty()) {
+    fmt::format_to(output, "Authorization: Bearer {}\r\n", options.api_key);
+  }
+  if (!options.cluster_id.empty()) {
+    fmt::format_to(output, "{}: {}\r\n", kClusterHeaderName, options.cluster_id);
+  }
   if (!request.content_type.empty()) {
     fmt::format_to(output, "Content-Type: {}\r\n", request.content_type);
   }
@@ -80,6 +85,7 @@ class HttpConnection::ResponseParser : public http::basic_parser<false> {
   }
   void on_request_impl(http::verb, string_view, string_view, int, error_code&) override {}
   void on_field_impl(http::field, string_view name, string_view value, error_code&) override {
+    if (boost::beast::iequals(name, kClusterHeaderName)) response.cluster_id = value;
     if (response.status_code != 200 || !request_.on_header) return;
     request_.on_header({name.data(), name.size()}, {value.data(), value.size()});
   }
@@ -105,7 +111,7 @@ Task<StatusOr<HttpResponse>> HttpConnection::RunExchange(const HttpRequest& requ
                                                          const HttpClientOptions& options,
                                                          bool& has_streamed) {
   parser_ = std::make_unique<ResponseParser>(request, has_streamed);
-  connection_->SendBytes(FormatRequestHeader(request, address_, options.api_key));
+  connection_->SendBytes(FormatRequestHeader(request, address_, options));
   if (!request.body.empty()) connection_->SendBytes(request.body);
   co_await WaitForResponse(options.attempt_timeout);
   if (!parser_->body_error.ok()) co_return parser_->body_error;

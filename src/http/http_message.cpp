@@ -28,6 +28,7 @@ constexpr auto kStatusDescriptions = std::to_array<StatusDescription>({
     {410, "Gone", "gone"},
     {413, "Content Too Large", "limit_exceeded"},
     {415, "Unsupported Media Type", "unsupported_media_type"},
+    {421, "Misdirected Request", "wrong_cluster"},
     {429, "Too Many Requests", "overloaded"},
     {431, "Request Header Fields Too Large", "header_too_large"},
     {500, "Internal Server Error", "internal"},

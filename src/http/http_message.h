@@ -23,6 +23,8 @@ inline constexpr std::string_view kBatchMediaTypes[] = {kNdjsonMediaType, kJsonM
 
 // The User-Agent of the waybill commands.
 inline constexpr std::string_view kCommandUserAgent = "waybill";
+// A node's response has its cluster's id in this header. A request with another id gets a 421.
+inline constexpr std::string_view kClusterHeaderName = "Waybill-Cluster";
 // With this request header, a streamed body has kProgressByte at its start and at any position at
 // which the node is busy without output, and kEndByte at its end.
 inline constexpr std::string_view kProgressHeaderName = "Waybill-Progress";
@@ -40,7 +42,8 @@ struct ServerRequest {
   std::string content_type;
   std::string content_encoding;
   std::string accept_encoding;
-  std::string token;  // The Waybill-Token header.
+  std::string token;       // The Waybill-Token header.
+  std::string cluster_id;  // The header kClusterHeaderName.
   std::string idempotency_key;
   std::string authorization;
   std::string host;

@@ -42,9 +42,9 @@ HttpRequestParser::HttpRequestParser(const HttpServerOptions& options, const Bud
     : options_(options), body_budget_(body_budget), request_(request), check_header_(check_header) {
   for (std::string* const text :
        {&request.method, &request.target, &request.content_type, &request.content_encoding,
-        &request.accept_encoding, &request.token, &request.idempotency_key, &request.authorization,
-        &request.host, &request.origin, &request.fetch_site, &request.fetch_destination,
-        &request.body}) {
+        &request.accept_encoding, &request.token, &request.cluster_id, &request.idempotency_key,
+        &request.authorization, &request.host, &request.origin, &request.fetch_site,
+        &request.fetch_destination, &request.body}) {
     text->capacity() > kMaxRetainedCapacity ? FreeBuffer(*text) : text->clear();
   }
   request.producer_digest = 0;
@@ -122,6 +122,8 @@ void HttpRequestParser::on_field_impl(http::field field, StringView name, String
     request_.is_from_command = iequals(value, kCommandUserAgent);
   } else if (iequals(name, "Waybill-Token")) {
     AppendHeaderValue(value, request_.token);
+  } else if (iequals(name, kClusterHeaderName)) {
+    AppendHeaderValue(value, request_.cluster_id);
   } else if (iequals(name, "Idempotency-Key")) {
     AppendHeaderValue(value, request_.idempotency_key);
   } else if (iequals(name, kProgressHeaderName)) {

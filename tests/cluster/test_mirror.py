@@ -1,5 +1,6 @@
 """A mirror's export equals its source's, line for line."""
 
+import datetime
 import json
 import signal
 import time
@@ -8,6 +9,7 @@ import pytest
 
 from harness.change_load import record_changes
 from harness.changes import Consumer
+from harness.clocks import WRONG_CLOCK_PATH
 from harness.cluster import reserve_cluster
 from harness.commands import run_waybill, start_waybill
 from harness.erasure import erase_shipments, retract_events
@@ -145,6 +147,15 @@ def test_invalid_page_changes_nothing(api):
         assert cause in apply_changes(api, [erasure, invalid_change]).parse_error(400)["message"]
     apply_changes(api, [erasure] * 10_001).parse_error(413)
     assert consumer.read_all() == []
+
+
+def test_erasure_is_checked_against_the_time_of_the_cluster(new_cluster):
+    new_cluster.bring_up("--shards", 1, environment={"LD_PRELOAD": WRONG_CLOCK_PATH})
+    new_cluster.kill_processes("node-0")
+    new_cluster.start_processes("node-0")
+    end_time = datetime.datetime.now(datetime.UTC) + datetime.timedelta(days=399)
+    erasure = {"type": "erase", "shipment_id": "S1", "to": f"{end_time:%Y-%m-%dT%H:%M:%SZ}"}
+    assert apply_changes(new_cluster.get_api("node-0"), [erasure]).parse_json()["inserted"] == 1
 
 
 def test_mirror_outlives_faults_on_both_sides(source, target, tmp_path):

@@ -80,11 +80,13 @@ void KeyScope::RestrictRead(proto::ReadOptions& options) const {
 }
 
 // One rule serves the names in a query and the keys of an event, so whatever a visible name can
-// select is visible too. A name with a leading dot can select the empty key.
+// select is visible too. A name with a leading dot can select the empty key. A known field has no
+// members, so a longer name is that of another field.
 bool KeyScope::IsFieldVisible(std::string_view quoted_name) const {
   const std::string name = NormalizeFieldName(GetJsonContents(quoted_name));
+  const bool is_path = name.find_first_of(".[") != std::string::npos;
   return !name.starts_with('.') && std::ranges::any_of(field_names_, [&](const std::string& field) {
-    return StartsWithKey(name, field);
+    return StartsWithKey(name, field) && (!is_path || FindEventField(field) == kExtraFieldIndex);
   });
 }
 

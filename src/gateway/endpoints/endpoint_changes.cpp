@@ -83,7 +83,7 @@ Task<StatusOr<FeedPage>> WaitForChanges(EndpointCall& call, FeedCursor& cursor, 
                       kMaxEmptyPageAge / 1ms);
 }
 
-Status CheckAndLogErasures(const EndpointCall& call, std::string_view rows) {
+Task<Status> CheckAndLogErasures(const EndpointCall& call, std::string_view rows) {
   const auto key = FindRequestKey(call.request, call.router.GetTopology().get());
   for (const RowView row : SplitRows(rows)) {
     const std::optional<Erasure> erasure = ParseErasureRow(row);
@@ -91,8 +91,15 @@ Status CheckAndLogErasures(const EndpointCall& call, std::string_view rows) {
     const std::string to_text = FormatTimestamp(erasure->time_range.last + 1);
     if (erasure->kind == Erasure::Kind::kErase &&
         erasure->time_range.last > call.runtime.clock.GetWallTimeUs() + kMaxClockDifferenceUs) {
-      return MakeError(StatusCode::kInvalidArgument,
-                       R"(an erasure's "to" ({}) is over a day after this node's time)", to_text);
+      // The refusal is final, so this node's clock alone must not decide it.
+      CO_ASSIGN_OR_RETURN(
+          const int64_t now_us,
+          co_await call.router.GetClusterClock().WaitForTimeUs(ClockEvidence::kMajority));
+      if (erasure->time_range.last > now_us + kMaxClockDifferenceUs) {
+        co_return MakeError(StatusCode::kInvalidArgument,
+                            R"(an erasure's "to" ({}) is over a day after the cluster's time)",
+                            to_text);
+      }
     }
     LogInfo(kErasureMessage,
             {{"type", GetErasureKindName(erasure->kind)},
@@ -100,7 +107,7 @@ Status CheckAndLogErasures(const EndpointCall& call, std::string_view rows) {
              {"to", to_text},
              {"key_id", key != nullptr ? FormatKeyId(GetKeyId(key->digest())) : ""}});
   }
-  return OkStatus();
+  co_return OkStatus();
 }
 
 // Erasures and reorders commute with inserts, so one write has the effect of the page's order.
@@ -132,7 +139,7 @@ EndpointResult ApplyChanges(EndpointCall& call) {
   };
   CO_ASSIGN_OR_RETURN(const ParsedChanges changes,
                       co_await RunOnWorker(call.runtime.workers, Lane::kCompute, std::move(parse)));
-  CO_RETURN_IF_ERROR(CheckAndLogErasures(call, changes.rows));
+  CO_RETURN_IF_ERROR(co_await CheckAndLogErasures(call, changes.rows));
   CO_ASSIGN_OR_RETURN(const WriteResult result, co_await WriteChanges(call.router, changes));
   co_return MakeJsonResponse(
       {{"inserted", result.inserted_count},
