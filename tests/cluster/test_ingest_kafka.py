@@ -2,6 +2,7 @@
 
 import base64
 import json
+import os
 import time
 
 import pytest
@@ -28,14 +29,15 @@ def wait_for_commit(kafka, record_count):
 
 
 def test_bad_records_go_to_the_rejects_file_and_block_no_partition(api, kafka, tmp_path):
-    events, rejects_path = make_timeline(6), tmp_path / "rejects"
+    events, rejects_path = make_timeline(8), tmp_path / "rejects"
     bad_records = [b"\xff\0", b'{"a":\n1', b"[1]", b'{"shipment_id":"S"}', b'{"a":"\n"}', b"{"]
     good_records = [
         json.dumps(events[0], indent=2).encode(),
         json.dumps(events[1:3]).encode(),
         b"\n".join(encode_records(events[3:5])) + b"\n",
         None,
-        *encode_records(events[5:]),
+        b" ".join(encode_records(events[5:7])),
+        *encode_records(events[7:]),
     ]
     kafka.produce_records(bad_records + good_records, partition=2)
     arguments = "ingest", *kafka.flags, "--rejects", rejects_path, "--endpoint", api.url
@@ -85,12 +87,70 @@ def test_invalid_record_stops_a_consumer_without_a_rejects_file(api, kafka):
 def test_dry_run_prints_the_events_and_commits_nothing(kafka, tmp_path):
     events = make_timeline(2)
     kafka.produce_records(encode_records(events), partition=0)
-    with start_waybill(tmp_path / "ingest", "ingest", *kafka.flags, "--dry-run") as command:
-        wait_until(lambda: command.read_stdout().count("\n") == 2, "the events")
-        command.process.terminate()
-        command.wait_for_exit()
-    assert decode_ndjson(command.read_stdout()) == events
+    for _ in range(2):
+        with start_waybill(tmp_path / "ingest", "ingest", *kafka.flags, "--dry-run") as command:
+            wait_until(lambda command=command: command.read_stdout().count("\n") == 2, "the events")
+            command.process.terminate()
+            command.wait_for_exit()
+        assert decode_ndjson(command.read_stdout()) == events
     assert kafka.count_committed_records() == 0
+
+
+def test_records_that_kafka_has_deleted_are_a_gap(api, kafka, tmp_path):
+    def consume_records(record_count, expected_exit_code):
+        arguments = "ingest", *kafka.flags, "--endpoint", api.url, "--json"
+        with start_waybill(tmp_path / "ingest", *arguments) as command:
+            wait_for_commit(kafka, record_count)
+            command.process.terminate()
+            command.wait_for_exit(expected_exit_code)
+        return json.loads(command.read_stdout())
+
+    def overflow_partition(partition):
+        for _ in range(16):
+            [event] = make_batch(1, description=os.urandom(450_000).hex())
+            kafka.produce_records(encode_records([event]), partition)
+
+    overflow_partition(1)  # A new group has missed nothing.
+    kafka.produce_records(encode_records(make_batch(2)), partition=0)
+    assert "gaps" not in consume_records(18, 0)
+    overflow_partition(0)
+    result = consume_records(34, 1)
+    last_offset = 17 - result["inserted"]
+    assert result["gaps"] == [
+        f"{TOPIC}: partition 0: Kafka has deleted the offsets 2 to {last_offset} unread"
+    ]
+
+
+@pytest.mark.parametrize("has_flag", [True, False])
+def test_deleted_file_of_rejected_records_is_created_again(api, kafka, tmp_path, has_flag):
+    directory = tmp_path / "rejects"
+    directory.mkdir()
+    flags = ["--rejects", directory / "file"] if has_flag else ["--on-invalid=report"]
+    arguments = "ingest", *kafka.flags, *flags, "--unsent-dir", directory, "--endpoint", api.url
+    with start_waybill(tmp_path / "ingest", *arguments):
+        for count in 1, 2:
+            kafka.produce_records([f"record-{count}".encode()], partition=0)
+            wait_for_commit(kafka, count)
+            [path] = directory.iterdir()
+            assert f"record-{count}" in path.read_text()
+            path.unlink()
+
+
+def test_record_may_have_more_invalid_events_than_a_request(api, kafka, tmp_path):
+    kafka.produce_records([json.dumps([{}] * 10_500).encode()], partition=0)
+    arguments = "ingest", *kafka.flags, "--rejects", tmp_path / "rejects", "--endpoint", api.url
+    with start_waybill(tmp_path / "ingest", *arguments) as command:
+        wait_until(lambda: kafka.count_committed_records() or not command.is_running(), "its end")
+    assert (tmp_path / "rejects").read_text().count("\n") == 10_500
+
+
+def test_failed_fetch_of_the_offsets_is_repeated(api, kafka, tmp_path):
+    offset_fetch_api_key, not_coordinator_error = 9, 16
+    kafka.produce_records(encode_records(make_batch(4)))
+    kafka.fail_next_request(offset_fetch_api_key, not_coordinator_error)
+    with start_waybill(tmp_path / "ingest", "ingest", *kafka.flags, "--dry-run") as command:
+        wait_until(lambda: command.read_stdout().count("\n") == 4, "the events")
+    assert "Not coordinator" in command.read_stderr()
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 #include "cli/client/changes.h"
 
 #include "cli/client/feed_client.h"
+#include "cli/client/output_delivery.h"
 #include "process/run_task.h"
 #include "runtime/worker_pool.h"
 
@@ -8,11 +9,14 @@ namespace waybill {
 namespace {
 
 // Blocks. An empty cursor_path saves nothing.
-Status WritePage(FileSystem& file_system, const FeedResponse& page,
-                 const std::string& cursor_path) {
+Status WritePage(FileSystem& file_system, const FeedResponse& page, const std::string& cursor_path,
+                 const std::atomic<bool>& is_stop_requested) {
   PrintText(page.lines);
   RETURN_IF_ERROR(FlushOutput());
-  return SaveCursor(file_system, cursor_path, page.next_cursor);
+  if (cursor_path.empty()) return OkStatus();
+  ASSIGN_OR_RETURN(const bool is_delivered, WaitForOutputDelivery(is_stop_requested));
+  if (is_delivered) return SaveCursor(file_system, cursor_path, page.next_cursor);
+  return absl::CancelledError("a signal has ended the command before its output was read");
 }
 
 Task<Status> ReturnOk() { co_return OkStatus(); }
@@ -21,6 +25,7 @@ Task<Status> ReturnOk() { co_return OkStatus(); }
 Task<Status> PrintChanges(Runtime& runtime, const ChangesOptions& options) {
   CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, options.connection));
   CO_ASSIGN_OR_RETURN(std::string cursor, LoadCursor(runtime.file_system, options.cursor_path));
+  if (!options.cursor_path.empty()) CO_RETURN_IF_ERROR(PrepareOutputFile());
   const std::atomic<bool>& is_stop_requested = CatchStopSignals();
   const TimePoint start_time = runtime.clock.GetTime();
   JsonReader reader;
@@ -42,9 +47,9 @@ Task<Status> PrintChanges(Runtime& runtime, const ChangesOptions& options) {
     const TimePoint next_request_time = page->GetNextRequestTime(request_time);
     const bool has_moved = std::exchange(cursor, page->next_cursor) != page->next_cursor;
     output = RunOnWorker(runtime.workers, Lane::kSync,
-                         [&file_system = runtime.file_system, page = *std::move(page),
-                          path = has_moved ? options.cursor_path : ""] {
-                           return WritePage(file_system, page, path);
+                         [&file_system = runtime.file_system, &is_stop_requested,
+                          page = *std::move(page), path = has_moved ? options.cursor_path : ""] {
+                           return WritePage(file_system, page, path, is_stop_requested);
                          });
     if (is_last) co_return co_await std::move(output);
     co_await SleepUntil(runtime.clock, next_request_time);

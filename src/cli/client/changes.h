@@ -12,8 +12,8 @@ struct ChangesOptions {
   bool should_follow = false;
 };
 
-// Writes one change for each line to standard output, in either format. It saves the cursor after
-// each page has been written, so a crash can repeat the changes of one page, and skips none.
+// Writes one change for each line to standard output, in either format. It saves the cursor once
+// a page is synced in a file or read from a pipe, so a crash can repeat the changes of one page.
 Status RunChanges(const ChangesOptions& options, OutputFormat format);
 
 }  // namespace waybill

@@ -111,8 +111,11 @@ class Ingester {
     while (in_flight_count_ > 0) co_await completion_.Wait();
     ClearProgressLine();
     Status status = SyncRejectedEvents();
-    if (status.ok() && stream_ && options_.IsEndless())
-      status = stream_->ReleaseBatches(CountConfirmedBatches(0));
+    if (status.ok() && stream_ && options_.IsEndless()) {
+      const StatusOr<uint64_t> release_count = PrepareRelease(0);
+      status =
+          release_count.ok() ? stream_->ReleaseBatches(*release_count) : release_count.status();
+    }
     if (!status.ok()) report_.AddFailure(position, status);
     for (const PendingBatch& batch : pending_batches_) {
       if (!ShouldSaveInput(batch.file_index)) continue;
@@ -141,15 +144,11 @@ class Ingester {
     TimePoint notice_time = runtime_.clock.GetTime() + kFirstNoticeDelay;
     while (!stream_->IsAtEnd() && !report_.HasFailed()) {
       position.line_number = stream_->GetNextLine();
-      const uint64_t confirmed_count = CountConfirmedBatches(file_index);
-      const bool should_release = stream_->CanReleaseBatches(confirmed_count);
-      if (should_release) CO_RETURN_IF_ERROR(SyncRejectedEvents());
+      CO_ASSIGN_OR_RETURN(const uint64_t release_count, PrepareRelease(file_index));
       PendingBatch batch{file_index, stream_, stream_->GetBatchIndex()};
-      StatusOr<std::deque<InputBatch>> pieces = co_await RunOnWorker(
-          runtime_.workers, Lane::kRead,
-          [this, release_count = should_release && !options_.is_dry_run ? confirmed_count : 0] {
-            return ReadPieces(release_count);
-          });
+      StatusOr<std::deque<InputBatch>> pieces =
+          co_await RunOnWorker(runtime_.workers, Lane::kRead,
+                               [this, release_count] { return ReadPieces(release_count); });
       ReportGaps();
       CO_ASSIGN_OR_RETURN(batch.pieces, std::move(pieces));
       read_size_ = previous_size + stream_->GetReadByteCount();
@@ -183,12 +182,24 @@ class Ingester {
       return inputs_.mapper->MapBatch(std::move(batch), !options_.ShouldReportInvalid());
     }
     pieces.push_back(std::move(batch));
+    // A Kafka record may have any number of events, and a node reports only so many invalid ones.
+    for (size_t index = 0; index < pieces.size(); ++index) {
+      while (pieces[index].positions.GetRecordCount() > options_.batch_size) {
+        InputBatch second_half = pieces[index].SplitOffHalf();
+        pieces.insert(pieces.begin() + ptrdiff_t(index) + 1, std::move(second_half));
+      }
+    }
     return pieces;
   }
 
-  uint64_t CountConfirmedBatches(size_t file_index) const {
+  // Returns the argument for ReleaseBatches: each earlier event is stored, or durably rejected.
+  StatusOr<uint64_t> PrepareRelease(size_t file_index) {
     const auto oldest = std::ranges::find(pending_batches_, file_index, &PendingBatch::file_index);
-    return oldest == pending_batches_.end() ? stream_->GetBatchIndex() : oldest->batch_index;
+    const uint64_t confirmed_count =
+        oldest == pending_batches_.end() ? stream_->GetBatchIndex() : oldest->batch_index;
+    if (options_.is_dry_run || !stream_->CanReleaseBatches(confirmed_count)) return 0;
+    RETURN_IF_ERROR(SyncRejectedEvents());
+    return confirmed_count;
   }
 
   // Whether the input may be gone when a later command needs it.

@@ -9,6 +9,8 @@
 #include <array>
 #include <atomic>
 #include <future>
+#include <span>
+#include <thread>
 
 #include "event/byte_search.h"
 #include "event/event_limits.h"
@@ -36,6 +38,7 @@ using Offsets = absl::flat_hash_map<int32_t, int64_t>;
 
 // Once a record has arrived, a batch waits this long for each further one.
 constexpr int kLingerTimeoutMs = 5;
+constexpr int kOffsetFetchTimeoutMs = 2000;
 
 Status SetOption(rd_kafka_conf_t& config, const Setting& setting) {
   ErrorText text{};
@@ -120,6 +123,28 @@ bool IsTransientError(rd_kafka_resp_err_t error) {
   return std::ranges::count(kErrors, error) > 0;
 }
 
+// Whether text is one line that has no second value. A false negative only costs time.
+bool IsSingleObjectLine(std::string_view text) {
+  if (!text.starts_with('{') || text.size() > kMaxEventSize ||
+      FindAnyByte<4>(text, 0, '\n', '\r') != text.size()) {
+    return false;
+  }
+  for (size_t end = text.find('}'); end < text.size() - 1; end = text.find('}', end + 1)) {
+    const char next_byte = text[text.find_first_not_of(" \t", end + 1)];
+    if (next_byte == '{' || next_byte == '[') return false;
+  }
+  return true;
+}
+
+Status SubscribeToTopic(rd_kafka_t& consumer, const std::string& topic) {
+  const PartitionList topics(rd_kafka_topic_partition_list_new(1));
+  rd_kafka_topic_partition_list_add(topics.get(), topic.c_str(), RD_KAFKA_PARTITION_UA);
+  const rd_kafka_resp_err_t error = rd_kafka_subscribe(&consumer, topics.get());
+  if (error == RD_KAFKA_RESP_ERR_NO_ERROR) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument, "cannot subscribe to topic {}: {}", topic,
+                   rd_kafka_err2str(error));
+}
+
 // Returns the JSON values in text, each as one line.
 StatusOr<std::vector<std::string>> SplitValues(std::string_view text) {
   std::vector<std::string> lines;
@@ -151,6 +176,7 @@ class KafkaStream final : public BatchStream {
         max_event_count_(max_event_count) {}
   ~KafkaStream() override {
     if (next_poll_.valid()) next_poll_.wait();
+    unchecked_message_.reset();
     rd_kafka_consumer_close(consumer_.get());
   }
 
@@ -160,6 +186,7 @@ class KafkaStream final : public BatchStream {
       PollResult result = next_poll_.valid() ? next_poll_.get() : PollBatches();
       batches_ = std::move(result.batches);
       error_ = std::move(result.status);
+      for (std::string& description : result.gaps) AddGap(std::move(description));
       if (!result.offsets.empty()) {
         offsets_.AddPosition(batch_index_ + batches_.size() - 1, std::move(result.offsets));
       }
@@ -196,6 +223,7 @@ class KafkaStream final : public BatchStream {
   struct PollResult {
     std::deque<InputBatch> batches;  // Each invalid record alone, and then the valid ones.
     Offsets offsets;
+    std::vector<std::string> gaps;
     Status status;
   };
 
@@ -206,20 +234,27 @@ class KafkaStream final : public BatchStream {
     batch.body.reserve(last_body_size_ + last_body_size_ / 8);
     for (size_t count = 0; count < max_event_count_ && !IsBatchFull(batch) &&
                            result.batches.size() < kMaxInvalidRecordCount;) {
-      Message message(rd_kafka_consumer_poll(consumer_.get(), 0));
+      Message message = std::move(unchecked_message_);
+      if (!message) message.reset(rd_kafka_consumer_poll(consumer_.get(), 0));
       if (!message && steady_clock::now() < deadline) {
         message.reset(rd_kafka_consumer_poll(
             consumer_.get(), count == 0 ? int(kMaxBatchDelay.count()) : kLingerTimeoutMs));
       }
       if (!message) break;
       if (message->err != RD_KAFKA_RESP_ERR_NO_ERROR) {
-        result.status = CheckError(*message);
+        result.status = HandleError(*message);
+        break;
+      }
+      if (!CheckForGap(*message, result.gaps)) {
+        unchecked_message_ = std::move(message);
+        std::this_thread::sleep_until(deadline);
         break;
       }
       ++count;
       AppendRecord(*message, batch, result.batches);
       result.offsets[message->partition] = message->offset + 1;
     }
+    if (!unchecked_message_) UpdateNextOffsets();
     last_body_size_ = batch.body.size();
     result.batches.push_back(std::move(batch));
     return result;
@@ -230,11 +265,70 @@ class KafkaStream final : public BatchStream {
            batch.body.size() >= kTargetBatchBytes;
   }
 
-  Status CheckError(const rd_kafka_message_t& message) const {
+  // As of the last fetch. If the broker has not stated it, any offset may have been deleted.
+  int64_t GetFirstOffset(int32_t partition) const {
+    int64_t first_offset = RD_KAFKA_OFFSET_INVALID;
+    int64_t end_offset = 0;
+    rd_kafka_get_watermark_offsets(consumer_.get(), topic_.c_str(), partition, &first_offset,
+                                   &end_offset);
+    return first_offset < 0 ? INT64_MAX : first_offset;
+  }
+
+  // The library continues at another offset if the broker has deleted the next one. Compaction and
+  // transactions leave holes too, but not below the partition's first offset. Returns false while
+  // the group's committed offset is unavailable.
+  bool CheckForGap(const rd_kafka_message_t& message, std::vector<std::string>& gaps) {
+    int64_t& next_offset = next_offsets_.try_emplace(message.partition, -1).first->second;
+    const int64_t first_offset =
+        message.offset > next_offset ? GetFirstOffset(message.partition) : 0;
+    if (first_offset > 0 && first_offset > next_offset) {
+      // Another member, or an earlier command, may have consumed the records since next_offset.
+      const PartitionList partitions(rd_kafka_topic_partition_list_new(1));
+      const rd_kafka_topic_partition_t& committed =
+          *rd_kafka_topic_partition_list_add(partitions.get(), topic_.c_str(), message.partition);
+      if (rd_kafka_committed(consumer_.get(), partitions.get(), kOffsetFetchTimeoutMs) !=
+              RD_KAFKA_RESP_ERR_NO_ERROR ||
+          committed.err != RD_KAFKA_RESP_ERR_NO_ERROR) {
+        return false;
+      }
+      next_offset = std::max(next_offset, committed.offset);
+      if (next_offset >= 0 && next_offset < std::min(first_offset, message.offset)) {
+        gaps.push_back(
+            fmt::format("{}: partition {}: Kafka has deleted the offsets {} to {} unread", topic_,
+                        message.partition, next_offset, message.offset - 1));
+      }
+    }
+    next_offset = message.offset + 1;
+    return true;
+  }
+
+  // The library's positions also pass the markers of transactions, which it does not return.
+  void UpdateNextOffsets() {
+    const PartitionList partitions(rd_kafka_topic_partition_list_new(int(next_offsets_.size())));
+    for (const auto& [partition, offset] : next_offsets_) {
+      rd_kafka_topic_partition_list_add(partitions.get(), topic_.c_str(), partition);
+    }
+    rd_kafka_position(consumer_.get(), partitions.get());
+    for (const rd_kafka_topic_partition_t& entry : std::span(partitions->elems, partitions->cnt)) {
+      int64_t& next_offset = next_offsets_[entry.partition];
+      if (GetFirstOffset(entry.partition) <= next_offset) {
+        next_offset = std::max(next_offset, entry.offset);
+      }
+    }
+  }
+
+  Status HandleError(const rd_kafka_message_t& message) {
     const std::string text = fmt::format("topic {}: {}", topic_, rd_kafka_message_errstr(&message));
     if (!IsTransientError(message.err)) return absl::FailedPreconditionError(text);
     PrintDiagnostic("kafka: " + EscapeText(text));
-    return OkStatus();
+    // After it has failed to fetch the committed offsets, the library keeps the partitions and
+    // never starts them. That error has no topic.
+    const bool has_other_cause = message.rkt != nullptr ||
+                                 message.err == RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART ||
+                                 message.err == RD_KAFKA_RESP_ERR__MAX_POLL_EXCEEDED;
+    if (has_other_cause) return OkStatus();
+    rd_kafka_unsubscribe(consumer_.get());
+    return SubscribeToTopic(*consumer_, topic_);
   }
 
   void AppendRecord(const rd_kafka_message_t& message, InputBatch& batch,
@@ -243,10 +337,7 @@ class KafkaStream final : public BatchStream {
     EventOrigin origin{.line = uint64_t(message.offset), .partition = message.partition};
     const std::string_view value(static_cast<const char*>(message.payload), message.len);
     const std::string_view text = TrimTrailingWhitespace(value);
-    if (text.starts_with('{') && text.size() <= kMaxEventSize &&
-        FindAnyByte<4>(text, 0, '\n', '\r') == text.size()) {
-      return batch.AppendLine(text, origin);
-    }
+    if (IsSingleObjectLine(text)) return batch.AppendLine(text, origin);
     if (text.empty()) return;  // A tombstone.
     const StatusOr<std::vector<std::string>> lines = SplitValues(text);
     if (!lines.ok()) {
@@ -268,6 +359,8 @@ class KafkaStream final : public BatchStream {
   std::deque<InputBatch> batches_;  // Polled, and not yet returned.
   Status error_;                    // Follows batches_.
   ResumeQueue<Offsets> offsets_;
+  Offsets next_offsets_;       // After the last polled record, or -1.
+  Message unchecked_message_;  // It has been polled, and CheckForGap has failed.
   size_t last_body_size_ = 0;
   std::atomic<uint64_t> read_size_ = 0;
   std::future<PollResult> next_poll_;
@@ -291,12 +384,7 @@ StatusOr<std::unique_ptr<BatchStream>> OpenKafkaStream(const KafkaOptions& optio
   }
   std::ignore = config.release();  // The consumer owns it.
   rd_kafka_poll_set_consumer(consumer.get());
-  const PartitionList topics(rd_kafka_topic_partition_list_new(1));
-  rd_kafka_topic_partition_list_add(topics.get(), options.topic.c_str(), RD_KAFKA_PARTITION_UA);
-  if (const rd_kafka_resp_err_t error = rd_kafka_subscribe(consumer.get(), topics.get())) {
-    return MakeError(StatusCode::kInvalidArgument, "cannot subscribe to topic {}: {}",
-                     options.topic, rd_kafka_err2str(error));
-  }
+  RETURN_IF_ERROR(SubscribeToTopic(*consumer, options.topic));
   return std::make_unique<KafkaStream>(std::move(consumer), options.topic, max_event_count);
 }
 

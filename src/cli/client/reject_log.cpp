@@ -10,6 +10,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/client/input_spool.h"
+#include "cli/client/output_delivery.h"
 #include "event/utf8.h"
 
 namespace waybill {
@@ -47,7 +48,26 @@ Status RejectLog::AppendEvent(std::string_view input_name, const InputBatch& bat
   } else {
     entry["record_base64"] = absl::Base64Escape(record);
   }
-  return AppendLine(entry.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n');
+  const std::string line = entry.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+  do {
+    RETURN_IF_ERROR(ReopenReplacedFile());
+    RETURN_IF_ERROR(AppendLine(line));
+  } while (IsDeleted(file_.Get()));
+  return OkStatus();
+}
+
+// An operator may delete or rotate the file at any time.
+Status RejectLog::ReopenReplacedFile() {
+  struct stat path_status{};
+  struct stat file_status{};
+  if (stat(path_.c_str(), &path_status) == 0 && fstat(file_.Get(), &file_status) == 0 &&
+      path_status.st_dev == file_status.st_dev && path_status.st_ino == file_status.st_ino) {
+    if (file_status.st_nlink > 0) return OkStatus();
+    return MakeError(StatusCode::kNotFound, "--rejects: {} names a deleted file", path_);
+  }
+  RETURN_IF_ERROR(SyncFile());
+  ASSIGN_OR_RETURN(*this, Open(path_));
+  return OkStatus();
 }
 
 Status RejectLog::AppendLine(std::string line) {

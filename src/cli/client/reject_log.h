@@ -28,6 +28,7 @@ class RejectLog {
   RejectLog(FileDescriptor file, std::string path)
       : file_(std::move(file)), path_(std::move(path)) {}
 
+  Status ReopenReplacedFile();
   Status AppendLine(std::string line);
 
   FileDescriptor file_;

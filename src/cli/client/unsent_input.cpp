@@ -10,6 +10,7 @@
 #include <filesystem>
 
 #include "cli/client/input_spool.h"
+#include "cli/client/output_delivery.h"
 #include "process/output.h"
 
 namespace waybill {
@@ -147,6 +148,10 @@ void UnsentInputWriter::AppendBytes(Key key, std::string_view extension, std::st
 
 Status UnsentInputWriter::AppendToFile(Output& output, UnsentKind kind, std::string_view extension,
                                        std::string_view header, std::string_view bytes) {
+  if (output.file.Get() >= 0 && IsDeleted(output.file.Get())) {
+    output.file = FileDescriptor();
+    output.size = 0;
+  }
   const bool is_new = output.file.Get() < 0;
   if (is_new) {
     const std::string& directory = directories_[output.directory_index];

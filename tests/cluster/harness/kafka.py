@@ -4,6 +4,7 @@ It creates a topic with four partitions at its first use, and keeps about 5 MiB 
 """
 
 import contextlib
+import ctypes
 
 import confluent_kafka
 
@@ -18,11 +19,17 @@ SESSION_OPTIONS = ("session.timeout.ms=6000", "heartbeat.interval.ms=500")
 
 class MockKafka:
     def __init__(self):
+        # confluent_kafka has no access to the mock's faults.
+        self.library = library = ctypes.CDLL("librdkafka.so.1")
+        library.rd_kafka_new.restype = library.rd_kafka_mock_cluster_new.restype = ctypes.c_void_p
+        library.rd_kafka_mock_cluster_bootstraps.restype = ctypes.c_char_p
+        self.handle = ctypes.c_void_p(library.rd_kafka_new(0, None, None, ctypes.c_size_t(0)))
+        self.cluster = ctypes.c_void_p(library.rd_kafka_mock_cluster_new(self.handle, 1))
+        self.address = library.rd_kafka_mock_cluster_bootstraps(self.cluster).decode()
         self.producer = confluent_kafka.Producer(
-            {"test.mock.num.brokers": 1, "compression.type": "zstd", "linger.ms": 50}
+            {"bootstrap.servers": self.address, "compression.type": "zstd", "linger.ms": 50}
         )
-        [broker] = self.producer.list_topics(TOPIC, TIMEOUT_SECONDS).brokers.values()
-        self.address = f"{broker.host}:{broker.port}"
+        self.producer.list_topics(TOPIC, TIMEOUT_SECONDS)
         self.observer = confluent_kafka.Consumer(
             {"bootstrap.servers": self.address, "group.id": GROUP, "enable.auto.commit": False}
         )
@@ -38,6 +45,10 @@ class MockKafka:
                 self.producer.flush(TIMEOUT_SECONDS)
         assert self.producer.flush(TIMEOUT_SECONDS) == 0
 
+    def fail_next_request(self, api_key, error_code):
+        arguments = ctypes.c_int16(api_key), ctypes.c_size_t(1), (ctypes.c_int * 1)(error_code)
+        self.library.rd_kafka_mock_push_request_errors_array(self.cluster, *arguments)
+
     def count_committed_records(self):
         partitions = [confluent_kafka.TopicPartition(TOPIC, n) for n in range(PARTITION_COUNT)]
         committed = self.observer.committed(partitions, TIMEOUT_SECONDS)
@@ -52,3 +63,5 @@ def start_mock_kafka():
     finally:
         kafka.observer.close()
         del kafka.observer, kafka.producer
+        kafka.library.rd_kafka_mock_cluster_destroy(kafka.cluster)
+        kafka.library.rd_kafka_destroy(kafka.handle)
