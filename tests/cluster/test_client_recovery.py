@@ -12,7 +12,7 @@ from harness.cluster import reserve_cluster
 from harness.commands import run_on_terminal, run_waybill, run_waybill_json, start_waybill
 from harness.events import encode_ndjson, make_batch, make_event, make_shipment_id
 from harness.mock_server import format_response, serve_responses
-from harness.relay import relay_connections
+from harness.relay import flip_bit, relay_connections
 from harness.waiting import wait_until
 
 
@@ -21,14 +21,6 @@ def secured_cluster(tmp_path_factory):
     with reserve_cluster(tmp_path_factory.mktemp("secured") / "cluster") as cluster:
         cluster.bring_up("--shards", 1, "--secure")
         yield cluster
-
-
-def flip_bit(offset, data, damaged_offset=20_000):
-    """The default damaged_offset is after the handshake."""
-    index = damaged_offset - offset
-    if not 0 <= index < len(data):
-        return data
-    return data[:index] + bytes([data[index] ^ 1]) + data[index + 1 :]
 
 
 def test_damaged_tls_record_is_retried(secured_cluster):

@@ -37,6 +37,11 @@ def format_json(status_code=200, **members):
     return format_response(json.dumps(members), status_code)
 
 
+def name_cluster(response, cluster_id="a"):
+    header = f"\r\nWaybill-Cluster: {cluster_id}\r\n" if cluster_id else "\r\n"
+    return response.replace(b"\r\n", header.encode(), 1)
+
+
 def parse_parameters(target):
     return dict(urllib.parse.parse_qsl(urllib.parse.urlsplit(target).query))
 
@@ -77,6 +82,34 @@ def test_times_and_decimals_are_written_exactly(api, client):
     assert b'"2026-03-05T00:00:00.000000Z","prices":[0.10000000000000000001]' in response.body
 
 
+def test_numbers_are_read_exactly(client):
+    exact_numbers = [
+        decimal.Decimal(100) / 3,
+        decimal.Decimal("1e400"),
+        decimal.Decimal("7" * 5000),
+    ]
+    event = make_event(make_shipment_id(), latitude=-0.0, size=0.1, numbers=exact_numbers)
+    client.write_events([event])
+    timeline = client.get_timeline(event["shipment_id"])
+    assert timeline == [event] and isinstance(timeline[0]["size"], float)
+    assert client.write_events(timeline).duplicates == 1
+
+
+def test_missing_value_is_absent_and_an_unknown_one_is_rejected(client):
+    class MissingTime(datetime.datetime):  # As pandas.NaT.
+        def __ne__(self, _other):
+            return True
+
+    events = make_batch(3)
+    missing_values = {"eta": MissingTime(2026, 1, 1), "city": float("nan")}
+    result = client.write_events(
+        [events[0] | missing_values, events[1] | {"size": float("inf")}, events[2] | {"a": {1}}],
+        on_invalid="report",
+    )
+    assert [entry.index for entry in result.rejected] == [1, 2]
+    assert client.get_timeline(events[0]["shipment_id"]) == events[:1]
+
+
 def test_invalid_event_is_named_by_its_index(client):
     events = make_batch(5)
     events[3]["weight_kg"] = "heavy"
@@ -94,7 +127,9 @@ def test_misuse_is_refused(client):
         lambda: waybill.Client("localhost:20000"),
         lambda: waybill.Client("http://waybill.example", "key"),
         lambda: client.write_events(make_event("S")),
-        lambda: client.write_events([make_event("S", weight_kg=float("nan"))]),
+        lambda: client.write_events([make_event("S", weight_kg=float("inf"))]),
+        lambda: list(client.query({"weight_kg": {"gte": float("nan")}})),
+        lambda: client.erase_shipments(b"S1"),
         lambda: client.get_latest("S1"),
     ):
         with pytest.raises((TypeError, ValueError)):
@@ -142,8 +177,8 @@ def test_retries_end_at_the_timeout_or_a_final_error():
 def test_lookup_goes_to_the_owner_of_its_hash_or_else_to_the_endpoint():
     def handle_request(name, target):
         if target == "/v1/routing":
-            return format_json(hash="xxh3_64", ranges=[hash_range])
-        return format_json(events=[{"node": name}])
+            return name_cluster(format_json(hash="xxh3_64", ranges=[hash_range]))
+        return name_cluster(format_json(events=[{"node": name}]))
 
     with (
         socket.socket() as closed_port,
@@ -157,6 +192,28 @@ def test_lookup_goes_to_the_owner_of_its_hash_or_else_to_the_endpoint():
         # XXH3-64 gives 0x78af5f94892f3950 for "abc", and 0xe6c632b61e964e1f for "a".
         assert [client.get_timeline("abc") for _ in range(10)] == [[{"node": "owner"}]] * 10
         assert client.get_timeline("a") == [{"node": "endpoint"}]
+
+
+@pytest.mark.parametrize(("cluster_id", "status_code"), [("b", 200), (None, 200), (None, 401)])
+def test_discovered_address_must_prove_its_cluster(cluster_id, status_code):
+    def handle_request(target, _body):
+        if target == "/v1/routing":
+            hash_range = {"first": "0" * 16, "last": "f" * 16, "lookup_urls": [foreign_url]}
+            return name_cluster(format_json(hash="xxh3_64", ranges=[hash_range]))
+        return name_cluster(format_json(inserted=1, duplicates=0, token="a"))
+
+    counts = format_json(status_code, inserted=1, duplicates=0, token="b")
+    with (
+        serve_responses(handle_request) as url,
+        serve_responses(lambda _target, _body: name_cluster(counts, cluster_id)) as foreign_url,
+    ):
+        assert waybill.Client(url).write_events(make_batch(1)).token == "a"
+
+
+def test_year_zero_has_a_parquet_time():
+    times = "0000-12-31T23:00:00.000000Z", "0001-01-01T00:00:00.000000Z"
+    first_time, second_time = map(waybill.export._parse_microseconds, times)
+    assert second_time - first_time == 3600 * 10**6
 
 
 def test_broken_export_resumes_within_equal_times(api, client):

@@ -22,7 +22,7 @@ MAX_ID_COUNT = 1000  # In one request.
 
 
 def _split_ids(shipment_ids: Iterable[str]) -> list[list[str]]:
-    if isinstance(shipment_ids, str):
+    if isinstance(shipment_ids, str | bytes):
         raise TypeError(f"shipment_ids must be an iterable of ids, got the string {shipment_ids!r}")
     ids = list(dict.fromkeys(shipment_ids))
     return [ids[index : index + MAX_ID_COUNT] for index in range(0, len(ids), MAX_ID_COUNT)]
@@ -163,15 +163,15 @@ class Client:
     ) -> Iterator[dict[str, Any]]:
         """Yield the changes after cursor, or else that of cursor_file, or else start.
 
-        Once the caller has processed a page, its cursor goes to cursor_file and on_cursor. Without
-        follow, it ends once it has the changes that were acknowledged before the call.
+        Once the caller has processed a page, its cursor goes to on_cursor and then to cursor_file.
+        Without follow, it ends once it has the changes that were acknowledged before the call.
         """
 
         def save_cursor(next_cursor: str) -> None:
-            if cursor_file is not None:
-                write_cursor_file(Path(cursor_file), next_cursor)
             if on_cursor is not None:
                 on_cursor(next_cursor)
+            if cursor_file is not None:
+                write_cursor_file(Path(cursor_file), next_cursor)
 
         if cursor is None and cursor_file is not None:
             cursor = read_cursor_file(Path(cursor_file))

@@ -2,21 +2,22 @@
 
 import contextlib
 import dataclasses
-import decimal
 import http.client
 import ipaddress
-import json
 import os
 import select
 import ssl
 import threading
 import urllib.parse
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
+from pathlib import Path
 from typing import Any
 
-from waybill.values import WaybillError, encode_json
+from waybill.values import WaybillError, decode_json, encode_json
 
+CLUSTER_HEADER = "Waybill-Cluster"
 CONNECT_TIMEOUT_SECONDS = 2.0
+MISDIRECTED_STATUS = 421
 RETRYABLE_STATUSES = (408, 429, 502, 503, 504)
 
 
@@ -27,7 +28,6 @@ class Request:
     parameters: Mapping[str, object] = dataclasses.field(default_factory=dict)  # None is omitted.
     body: bytes | None = None
     headers: Mapping[str, str] = dataclasses.field(default_factory=dict)
-    has_exact_numbers: bool = False  # The response's numbers become Decimals.
 
     def format_target(self) -> str:
         present = {name: value for name, value in self.parameters.items() if value is not None}
@@ -54,7 +54,7 @@ def is_confidential(url: str) -> bool:
 def _convert_response(url: str, response: http.client.HTTPResponse) -> WaybillError:
     status = response.status
     try:
-        body = json.loads(response.read())
+        body = decode_json(response.read())
         message, is_retryable = body["error"]["message"], body["error"].get("retryable")
     except (ValueError, KeyError, TypeError):
         body, is_retryable = {}, None
@@ -65,11 +65,22 @@ def _convert_response(url: str, response: http.client.HTTPResponse) -> WaybillEr
 
 
 class ConnectionPool:
-    """Thread-safe. It opens a connection for each concurrent request to a URL."""
+    """Thread-safe. It opens a connection for each concurrent request to a URL.
 
-    def __init__(self, api_key: str | None, ca_file: str | os.PathLike[str] | None) -> None:
+    Its cluster is the first one that an endpoint names, and each later request names it too.
+    """
+
+    def __init__(
+        self,
+        endpoints: Collection[str],
+        api_key: str | None,
+        ca_file: str | os.PathLike[str] | None,
+    ) -> None:
+        self.cluster_id: str | None = None
+        self._endpoints = endpoints
         self._headers = {"Authorization": f"Bearer {api_key.strip()}"} if api_key else {}
         self._ca_file = ca_file
+        self._ca_contents: bytes | None = None  # Those of _tls_context.
         self._tls_context: ssl.SSLContext | None = None
         self._lock = threading.Lock()
         self._idle_connections: dict[str, list[http.client.HTTPConnection]] = {}
@@ -84,9 +95,8 @@ class ConnectionPool:
 
     def fetch_json(self, url: str, request: Request, timeout: float) -> Any:
         with self.open_response(url, request, timeout) as response:
-            parse_number = decimal.Decimal if request.has_exact_numbers else None
             try:
-                return json.loads(response.read(), parse_float=parse_number, parse_int=parse_number)
+                return decode_json(response.read())
             except ValueError as error:
                 raise WaybillError(f"the response of {url} is not JSON: {error}") from error
 
@@ -106,14 +116,19 @@ class ConnectionPool:
             assert connection.sock is not None
             connection.sock.settimeout(timeout)
             headers = {**self._headers, **request.headers}
+            if self.cluster_id is not None:
+                headers[CLUSTER_HEADER] = self.cluster_id
             # A refusal may precede the end of the upload.
             with contextlib.suppress(BrokenPipeError):
                 connection.request(request.method, request.format_target(), request.body, headers)
             response = connection.getresponse()
-            if response.status != 200:
-                error = _convert_response(url, response)
+            refusal = None if response.status == 200 else _convert_response(url, response)
+            # Overload is refused before the header is added, and such a refusal confirms nothing.
+            if refusal is None or not refusal.is_retryable or "unsaved" in refusal.body:
+                self._check_cluster(url, response)
+            if refusal is not None:
                 is_reusable = True
-                raise error
+                raise refusal
             yield response
             is_reusable = response.isclosed()
         except (OSError, http.client.HTTPException) as error:
@@ -125,6 +140,28 @@ class ConnectionPool:
                     self._idle_connections.setdefault(url, []).append(connection)
             else:
                 connection.close()
+
+    def _check_cluster(self, url: str, response: http.client.HTTPResponse) -> None:
+        """A proxy or an older node names no cluster, which only an endpoint may omit."""
+        cluster_id = response.headers.get(CLUSTER_HEADER)
+        with self._lock:
+            self.cluster_id = self.cluster_id or cluster_id
+        if cluster_id == self.cluster_id or (cluster_id is None and url in self._endpoints):
+            return
+        message = f"{url} is not a node of cluster {self.cluster_id}, which answered first"
+        raise WaybillError(message, status=MISDIRECTED_STATUS)
+
+    def _load_tls_context(self) -> ssl.SSLContext:
+        """Follow the changes of the CA file, but keep the last context while it is unusable."""
+        try:
+            contents = None if self._ca_file is None else Path(self._ca_file).read_bytes()
+            if self._tls_context is None or contents != self._ca_contents:
+                context = ssl.create_default_context(cafile=self._ca_file)
+                self._tls_context, self._ca_contents = context, contents
+        except OSError:
+            if self._tls_context is None:
+                raise
+        return self._tls_context
 
     def _take_connection(self, url: str, timeout: float) -> http.client.HTTPConnection:
         if self._pid != os.getpid():  # A forked child must not read its parent's responses.
@@ -142,6 +179,6 @@ class ConnectionPool:
         timeout = min(timeout, CONNECT_TIMEOUT_SECONDS)
         if url.startswith("http://"):
             return http.client.HTTPConnection(address, timeout=timeout)
-        if self._tls_context is None:
-            self._tls_context = ssl.create_default_context(cafile=self._ca_file)
-        return http.client.HTTPSConnection(address, timeout=timeout, context=self._tls_context)
+        with self._lock:
+            context = self._load_tls_context()
+        return http.client.HTTPSConnection(address, timeout=timeout, context=context)

@@ -20,9 +20,7 @@ def erase_batch(session: Session, shipment_ids: list[str], parameters: Mapping[s
     later_events = []
     if parameters["to"] is None:
         # Otherwise each retry would be a new erasure, of events that have arrived since.
-        dry_run = dataclasses.replace(
-            request, parameters=dict(parameters, dry_run="true"), has_exact_numbers=True
-        )
+        dry_run = dataclasses.replace(request, parameters=dict(parameters, dry_run="true"))
         plan = session.fetch_json(dry_run, ATTEMPT_TIMEOUT_SECONDS)
         request.parameters, later_events = dict(parameters, to=plan["to"]), plan["later_events"]
     reply = session.fetch_json(request, ATTEMPT_TIMEOUT_SECONDS)

@@ -1,12 +1,13 @@
 """Streams GET /v1/export through failures, and writes it as Parquet."""
 
+import collections
 import dataclasses
 import datetime
-import decimal
+import http.client
 import importlib
 import itertools
-import json
 import os
+import time
 import uuid
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -14,9 +15,12 @@ from typing import Any
 
 from waybill.connections import Request
 from waybill.session import Session
-from waybill.values import WaybillError, encode_json
+from waybill.values import WaybillError, decode_json, encode_json
 
 STALL_TIMEOUT_SECONDS = 10.0
+# A progress byte after this long a silence shows only that the node still waits for a page.
+MIN_STALL_SECONDS = 4.5
+READ_SIZE = 1 << 20
 ROW_GROUP_SIZE = 100_000
 EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 STRING_FIELDS = (
@@ -24,11 +28,12 @@ STRING_FIELDS = (
     *("facility", "city", "country", "description"),
 )
 NUMBER_FIELDS = ("latitude", "longitude", "weight_kg")
-# It keeps the digits of the numbers in extra fields.
-DECODER = json.JSONDecoder(parse_float=decimal.Decimal)
 
 
 def _parse_microseconds(text: str) -> int:
+    # datetime lacks the year 0000, and the calendar repeats after 400 years.
+    if text.startswith("0000"):
+        return _parse_microseconds("0400" + text[4:]) - 146_097 * 86_400_000_000
     return (datetime.datetime.fromisoformat(text) - EPOCH) // datetime.timedelta(microseconds=1)
 
 
@@ -38,28 +43,57 @@ def _format_cursor(cursor_format: str, shipment_id: str, event_time: str) -> str
     return f"{cursor_format}{time_bits:016x}{'0' * 32}{shipment_id.encode().hex()}"
 
 
+def _read_lines(response: http.client.HTTPResponse, stall_timeout: float) -> Iterator[bytes]:
+    """Yield the complete lines without the progress bytes, which may be anywhere."""
+    rest, stall_seconds = bytearray(), 0.0
+    while True:
+        start_time = time.monotonic()
+        if not (chunk := response.read1(READ_SIZE)):
+            break
+        seconds = time.monotonic() - start_time
+        is_stall = chunk == b"\t" and seconds >= MIN_STALL_SECONDS
+        stall_seconds = stall_seconds + seconds if is_stall else 0
+        if is_stall and stall_seconds >= stall_timeout:
+            raise TimeoutError(f"the node has read no page for {stall_seconds:.0f} s")
+        lines, separator, tail = chunk.replace(b"\t", b"").rpartition(b"\n")
+        if separator:
+            yield from bytes(rest + lines).split(b"\n")
+            rest.clear()
+        rest += tail
+    if rest != b"\r":
+        raise http.client.IncompleteRead(bytes(rest))
+
+
 def stream_events(session: Session, request: Request) -> Iterator[dict[str, Any]]:
-    """Yield each event of the export once. Its fractions are Decimals."""
+    """Yield each event of the export once."""
     attempts = session.start_attempts()
     request = dataclasses.replace(request, headers={"Waybill-Progress": "1"})
     last_key: tuple[str, str] | None = None
-    last_lines: set[bytes] = set()  # Those with last_key, which a resumed export repeats.
+    # Those with last_key. Events that differ only in a key's hidden fields have equal lines.
+    last_lines: list[bytes] = []
     cursor_format = "e1"
     while True:
+        repeated_counts = collections.Counter(last_lines)  # A resumed export repeats them.
         try:
             timeout = STALL_TIMEOUT_SECONDS * attempts.timeout_factor
             with session.connections.open_response(attempts.url, request, timeout) as response:
-                cursor_format = response.headers.get("Waybill-Cursor-Format", "e1")
-                while (line := response.readline().lstrip(b"\t")).endswith(b"\n"):
-                    event = DECODER.decode(line.decode())
-                    if (key := (event["shipment_id"], event["event_time"])) != last_key:
-                        last_key, last_lines = key, set()
-                    if line not in last_lines:
-                        last_lines.add(line)
-                        yield event
-                        attempts.record_progress()
-                if line != b"\r":
-                    raise WaybillError(f"the export from {attempts.url} broke", is_retryable=True)
+                response_format = response.headers.get("Waybill-Cursor-Format", "e1")
+                for line in _read_lines(response, attempts.timeout):
+                    if repeated_counts and repeated_counts[line] > 0:
+                        repeated_counts[line] -= 1
+                        continue
+                    try:
+                        event = decode_json(line)
+                        key = event["shipment_id"], event["event_time"]
+                    except (ValueError, KeyError, TypeError) as error:
+                        message = f"the export of {attempts.url} is malformed: {error!r}"
+                        raise WaybillError(message) from error
+                    if key != last_key:
+                        last_key, last_lines = key, []
+                    last_lines.append(line)
+                    cursor_format = response_format
+                    yield event
+                    attempts.record_progress()
             return
         except WaybillError as error:
             attempts.prepare_retry(error)
@@ -103,6 +137,8 @@ def write_parquet(events: Iterable[dict[str, Any]], path: Path) -> int:
             while group := list(itertools.islice(rows, ROW_GROUP_SIZE)):
                 writer.write_table(arrow.table(list(zip(*group, strict=True)), schema=schema))
                 row_count += len(group)
+        with temporary_path.open("rb") as file:
+            os.fsync(file.fileno())
         os.replace(temporary_path, path)
     finally:
         temporary_path.unlink(missing_ok=True)

@@ -3,7 +3,7 @@
 import bisect
 import random
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from typing import Any
 
 import xxhash
@@ -32,8 +32,16 @@ class Router:
         )
         self._node_urls = sorted({url for *_, urls in self._ranges for url in urls})
 
-    def choose_url(self, shipment_id: str | None, failed_urls: Sequence[str]) -> str:
-        """failed_urls are those of the request's earlier attempts."""
+    def list_urls(self, *, includes_nodes: bool = True) -> list[str]:
+        return self._endpoints + (self._node_urls if includes_nodes else [])
+
+    def choose_url(
+        self,
+        shipment_id: str | None,
+        failed_urls: Sequence[str],
+        excluded_urls: Container[str] = (),
+    ) -> str:
+        """failed_urls are those of the request's earlier attempts, and include excluded_urls."""
         now = time.monotonic()
 
         def is_avoided(url: str) -> bool:
@@ -49,7 +57,9 @@ class Router:
             if candidates := [url for url in urls if not is_avoided(url)]:
                 return random.choice(candidates)
         # Every URL has failed, so take them in turn, and an endpoint every other time.
-        urls = self._endpoints + (self._node_urls if len(failed_urls) % 2 else [])
+        all_urls = [url for url in self.list_urls() if url not in excluded_urls]
+        endpoints = [url for url in all_urls if url in self._endpoints]
+        urls = (endpoints if len(failed_urls) % 2 == 0 else []) or all_urls or self._endpoints
         return min(urls, key=lambda url: (failed_urls.count(url), self._failures.get(url, (0, 0))))
 
     def record_failure(self, url: str) -> None:

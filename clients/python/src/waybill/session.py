@@ -9,7 +9,7 @@ import urllib.parse
 from collections.abc import Iterable
 from typing import Any
 
-from waybill.connections import ConnectionPool, Request, is_confidential
+from waybill.connections import MISDIRECTED_STATUS, ConnectionPool, Request, is_confidential
 from waybill.routing import Router
 from waybill.values import WaybillError
 
@@ -36,9 +36,12 @@ class Attempts:
     def __init__(self, router: Router, timeout: float, shipment_id: str | None = None) -> None:
         self._router = router
         self._shipment_id = shipment_id
-        self._timeout = timeout
+        self.timeout = timeout
         self._start_time = time.monotonic()
         self._failed_urls: list[str] = []
+        # Each has an untrusted certificate or another cluster, so waiting does not help.
+        self._unusable_urls: list[str] = []
+        self._last_retryable_error: WaybillError | None = None
         self.url = router.choose_url(shipment_id, [])
         self.timeout_factor = 1  # A slow cluster must not fail every attempt.
 
@@ -47,15 +50,25 @@ class Attempts:
 
     def prepare_retry(self, error: WaybillError) -> None:
         """Choose the next URL after the suggested delay, or raise error if it is final."""
-        if error.status is None:
+        is_of_url = error.status in (None, MISDIRECTED_STATUS)
+        if is_of_url:
             self._router.record_failure(self.url)
-        self._failed_urls.append(self.url)
-        self.url = self._router.choose_url(self._shipment_id, self._failed_urls)
-        # Another node may have a trusted certificate, but waiting does not help.
-        can_try_other = error.status is None and self.url not in self._failed_urls
-        is_expired = time.monotonic() - self._start_time >= self._timeout
-        if is_expired or not (error.is_retryable or can_try_other):
+        if error.is_retryable:
+            self._last_retryable_error = error
+        elif is_of_url:
+            self._unusable_urls.append(self.url)
+        else:
             raise error
+        self._failed_urls.append(self.url)
+        # A damaged handshake or one node behind a proxy can cause such an error, so it is repeated.
+        excluded_urls = {url for url in self._unusable_urls if self._unusable_urls.count(url) > 2}
+        has_usable_url = self._last_retryable_error is not None
+        if excluded_urls.issuperset(self._router.list_urls(includes_nodes=has_usable_url)):
+            raise error
+        if time.monotonic() - self._start_time >= self.timeout:
+            raise self._last_retryable_error or error
+        self.url = self._router.choose_url(self._shipment_id, self._failed_urls, excluded_urls)
+        can_try_other = is_of_url and self.url not in self._failed_urls
         if isinstance(error.__cause__, TimeoutError):
             self.timeout_factor = min(2 * self.timeout_factor, 8)
         if not can_try_other:
@@ -82,7 +95,7 @@ class Session:
         self._router = Router(urls)
         self._lock = threading.Lock()
         self._discovery_time = 0.0 if should_discover else float("inf")
-        self.connections = ConnectionPool(api_key, ca_file)
+        self.connections = ConnectionPool(urls, api_key, ca_file)
         self.token: str | None = None
 
     def add_token(self, token: str) -> None:
@@ -121,10 +134,12 @@ class Session:
             document = self.connections.fetch_json(url, request, DISCOVERY_TIMEOUT_SECONDS)
         except WaybillError as error:
             # An ingest key may not read the map, and a node of release 3 has none.
-            if error.status is None:
+            if error.status in (None, MISDIRECTED_STATUS):
                 self._router.record_failure(url)
-            if error.is_retryable:
+            if error.is_retryable or error.status == MISDIRECTED_STATUS:
                 self._discovery_time = time.monotonic() + DISCOVERY_RETRY_SECONDS
+            return
+        if self.connections.cluster_id is None:  # No reuse of a node's address would be noticed.
             return
         with contextlib.suppress(KeyError, TypeError, ValueError):  # The endpoints suffice.
             self._router.set_map(

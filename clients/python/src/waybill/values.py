@@ -3,6 +3,7 @@
 import dataclasses
 import datetime
 import decimal
+import functools
 import json
 from collections.abc import Mapping
 from typing import Any, Literal
@@ -52,8 +53,15 @@ def format_time(time: Time | None) -> str | None:
     return time.isoformat() if isinstance(time, datetime.date) else time
 
 
+def _is_missing(value: object) -> bool:
+    """Return whether value is NaN, or pandas' NaT or NA."""
+    if isinstance(value, float | decimal.Decimal | datetime.date):
+        return value != value
+    return type(value).__name__ == "NAType"
+
+
 def _convert_value(value: object) -> object:
-    if isinstance(value, datetime.date):
+    if isinstance(value, datetime.date) and not _is_missing(value):
         return value.isoformat()
     if isinstance(value, Mapping):
         return dict(value)
@@ -65,18 +73,49 @@ _ENCODER = json.JSONEncoder(
 )
 
 
-def encode_json(value: object) -> str:
-    """Unlike json.dumps, write a time in RFC 3339 and a Decimal with all of its digits."""
+def encode_json(value: object, *, allows_missing: bool = False) -> str:
+    """Unlike json.dumps, write a time in RFC 3339 and a Decimal with all of its digits.
+
+    With allows_missing, NaN, NaT and NA become null. Raises TypeError or ValueError.
+    """
     try:
         return _ENCODER.encode(value)
-    except TypeError:
+    except (TypeError, ValueError):
+        encode_item = functools.partial(encode_json, allows_missing=allows_missing)
+        if allows_missing and _is_missing(value):
+            return "null"
         if isinstance(value, decimal.Decimal) and value.is_finite():
             return str(value)
         if isinstance(value, Mapping):
             members = (
-                f"{encode_json(str(key))}:{encode_json(item)}" for key, item in value.items()
+                f"{encode_json(str(key))}:{encode_item(item)}" for key, item in value.items()
             )
             return "{" + ",".join(members) + "}"
         if isinstance(value, list | tuple):
-            return "[" + ",".join(map(encode_json, value)) + "]"
+            return "[" + ",".join(map(encode_item, value)) + "]"
         raise
+
+
+def _parse_fraction(text: str) -> float | decimal.Decimal:
+    number = float(text)
+    if repr(number) == text:
+        return number
+    exact_number = decimal.Decimal(text)
+    return number if decimal.Decimal(repr(number)) == exact_number else exact_number
+
+
+def _parse_integer(text: str) -> int | float | decimal.Decimal:
+    if text == "-0":
+        return -0.0
+    try:
+        return int(text)
+    except ValueError:  # Python limits the digits of such a conversion.
+        return decimal.Decimal(text)
+
+
+_DECODER = json.JSONDecoder(parse_float=_parse_fraction, parse_int=_parse_integer)
+
+
+def decode_json(text: bytes) -> Any:
+    """A number is a Decimal if encode_json would write another value for its float."""
+    return _DECODER.decode(text.decode())

@@ -23,6 +23,17 @@ def _translate_message(message: str, batch: Batch) -> str:
     return re.sub(r"^line (\d+)", lambda match: f"event {[*batch][int(match[1]) - 1]}", message)
 
 
+def _check_counts(reply: Any, batch: Batch) -> None:
+    try:
+        listed_count = len(reply.get("rejected", ())) + len(reply.get("unsaved", ()))
+        if reply["inserted"] + reply["duplicates"] + listed_count == len(batch) and reply["token"]:
+            return
+    except (AttributeError, KeyError, TypeError):
+        pass
+    message = f"the response is malformed: it does not account for the {len(batch)} events"
+    raise WaybillError(message)
+
+
 @dataclasses.dataclass
 class Writer:
     """One call's writes. Its batches are sequential, so that equal times keep their order."""
@@ -40,7 +51,15 @@ class Writer:
         batch: Batch = {}
         byte_count = 0
         for index, event in enumerate(events):
-            batch[index] = encode_json(event).encode()
+            try:
+                batch[index] = encode_json(event, allows_missing=True).encode()
+            except (TypeError, ValueError) as error:
+                message = f"event {index}: {error}"
+                if self.parameters.get("on_invalid") != "report":
+                    error_type = TypeError if isinstance(error, TypeError) else ValueError
+                    raise error_type(message) from error
+                self.result.rejected.append(Rejection(index, None, message))
+                continue
             byte_count += len(batch[index])
             if len(batch) == batch_size or byte_count >= MAX_BATCH_BYTES:
                 self._send_batch(batch)
@@ -57,6 +76,7 @@ class Writer:
         while True:
             try:
                 reply = self.session.send_attempt(attempts, request, ATTEMPT_TIMEOUT_SECONDS)
+                _check_counts(reply, batch)
                 return self._add_counts(reply, batch, is_resend)
             except WaybillError as error:
                 if error.status == 413 and error.code is None and len(batch) > 1:  # From a proxy.
@@ -66,6 +86,7 @@ class Writer:
                 error.args = (_translate_message(str(error), batch),)
                 # If nothing is confirmed, the same key and body keep the counts exact.
                 if 0 < len(error.body.get("unsaved", ())) < len(batch):
+                    _check_counts(error.body, batch)
                     self._add_counts(error.body, batch, is_resend)
                     lines = list(batch.items())
                     batch, is_resend = dict(lines[n] for n in sorted(error.body["unsaved"])), True
