@@ -100,7 +100,7 @@ TEST_F(GatewayTest, CountsEvents) {
   ParseBody(IngestLines(MakeLines(21, 7)));
   const Json query = {{"from", kStartTimeMs},
                       {"to", FormatTimestamp(kSimulatedEpochUs + 1)},
-                      {"where", nullptr},
+                      {"where", Json::object()},
                       {"aggregates", {"count"}}};
   EXPECT_EQ(SendPost("/v1/query", query.dump()).body(), "{\"rows\":[{\"count\":11}]}\n");
 }
