@@ -127,3 +127,7 @@ waybill_add_mutation(no_segment_discard repair erasure_purge.cpp "store.DiscardU
 waybill_add_mutation(skipped_feed_version replica change_service.cpp
   "position.version().commit_version() + 1" "position.version().commit_version() + 2")
 waybill_add_mutation(no_loss_check replica write/writer.cpp "manifest.GetLosses().empty()" "true")
+waybill_add_mutation(unconditional_erasures replica write/conditional_erasures.cpp
+  "version >= state.GetManifest().GetHeadVersion()" "true")
+waybill_add_mutation(no_erasure_conflict replica write/conditional_erasures.cpp
+  "CoversBatchRow(left, right) || CoversBatchRow(right, left)" "false")

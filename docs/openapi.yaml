@@ -546,7 +546,7 @@ paths:
                 request_id: {type: string, description: A request that repeats it returns the same operation.}
                 allow_data_loss: {type: boolean, default: false, description: "For forget_node: also if the node may hold the only copies of events."}
                 allow_other_tzdata: {type: boolean, default: false, description: "For restore: also if the cluster has converted the backup's local times with other rules."}
-                verify_all: {type: boolean, default: false, description: "For backup: reads every reused part, and copies the damaged ones again."}
+                verify_all: {type: boolean, description: "For backup: with false, it reads each reused part only once in 30 days. By default it reads them all."}
                 tie_order: {type: string, enum: [restored-first, stored-first], description: "For restore: which events with equal times were written first, if nothing records it."}
       responses:
         "200": {$ref: "#/components/responses/Operation"}
@@ -1561,6 +1561,7 @@ components:
         duplicates: {type: integer, format: int64, description: For a restore.}
         uncertain_duplicates: {$ref: "#/components/schemas/UncertainDuplicates"}
         expired: {type: integer, format: int64, description: For a restore.}
+        erasures_recorded_until: {type: string, format: date-time, description: "For a restore, from cluster version 4: the start of the directory's latest backup. It may lack later erasures."}
         has_uncounted_events: {type: boolean, description: "Present if a restore has ended early, and may have inserted more than it has counted."}
         from: {type: string, format: date-time, description: For a partial restore.}
         to: {type: string, format: date-time, description: For a partial restore.}

@@ -61,6 +61,12 @@ StatusOr<std::vector<std::string>> ListRestorableBackups(const BackupDirectory& 
   ASSIGN_OR_RETURN(const std::vector<std::string> published_names, directory.ListBackups());
   std::set<std::string> names(published_names.begin(), published_names.end());
   ASSIGN_OR_RETURN(const FileNamesByBackup manifest_files, ListManifestFiles(directory));
+  for (const std::string& name : published_names) {
+    if (manifest_files.contains(name)) continue;
+    // A bucket has completed the descriptor of a cancelled backup after a deletion.
+    ASSIGN_OR_RETURN(const bool has_lock, HasBackupLock(directory, name));
+    if (has_lock) names.erase(name);
+  }
   for (const auto& [name, file_names] : manifest_files) {
     if (names.contains(name)) continue;
     ASSIGN_OR_RETURN(const bool has_lock, HasBackupLock(directory, name));
@@ -89,13 +95,13 @@ StatusOr<LoadedBackup> LoadBackup(const BackupDirectory& directory, const std::s
   if (auto descriptor = directory.ReadDescriptor(name); descriptor.ok()) {
     backup.descriptor = *std::move(descriptor);
   } else {
-    if (IsRetryable(descriptor.status()) || absl::IsUnimplemented(descriptor.status()))
+    if (IsAccessError(descriptor.status()) || absl::IsUnimplemented(descriptor.status()))
       return descriptor.status();
     ASSIGN_OR_RETURN(FileNamesByBackup manifest_files, ListManifestFiles(directory));
     backup = RebuildDescriptor(directory, name, manifest_files[name]);
     // Otherwise two attempts at a restore could number the manifests differently.
-    const auto transient_error = std::ranges::find_if(backup.file_errors, IsRetryable);
-    if (transient_error != backup.file_errors.end()) return *transient_error;
+    const auto access_error = std::ranges::find_if(backup.file_errors, IsAccessError);
+    if (access_error != backup.file_errors.end()) return *access_error;
     if (backup.descriptor.manifests().empty()) return descriptor.status();
     backup.file_errors.push_back(descriptor.status());
     if (const Status status = CheckCoverage(backup.descriptor); !status.ok()) {
@@ -104,7 +110,7 @@ StatusOr<LoadedBackup> LoadBackup(const BackupDirectory& directory, const std::s
     }
   }
   Status identity_status = directory.CheckIdentity();
-  if (IsRetryable(identity_status)) return identity_status;
+  if (IsAccessError(identity_status)) return identity_status;
   if (!identity_status.ok()) backup.file_errors.push_back(std::move(identity_status));
   return backup;
 }

@@ -157,7 +157,7 @@ StatusOr<BackupDirectory> BackupDirectory::Open(const StorageSelector& storages,
 StatusOr<BackupDirectory> BackupDirectory::OpenForReading(const StorageSelector& storages,
                                                           const std::string& path) {
   StatusOr<BackupDirectory> opened = Open(storages, path);
-  if (opened.ok() || IsRetryable(opened.status())) return opened;
+  if (opened.ok() || IsAccessError(opened.status())) return opened;
   ASSIGN_OR_RETURN(auto storage, storages.SelectStorage(path));
   BackupDirectory directory(std::move(storage), path);
   const std::optional<ClusterId> cluster_id = directory.InferClusterId();

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "common/hash.h"
+#include "manifest/backup_features.h"
 #include "storage/file_operations.h"
 
 namespace waybill {
@@ -65,10 +66,30 @@ std::string GetReleaseMarkerPath(const BackupDirectory& directory, std::string_v
   return directory.GetPath(kLocksName, fmt::format("{}{}", name, kReleaseMarkerSuffix));
 }
 
+StatusOr<bool> HasManifest(const BackupDirectory& directory, std::string_view name) {
+  ASSIGN_OR_RETURN(const auto files, directory.ListFiles(BackupDirectory::kManifestsName));
+  return std::ranges::any_of(files, [name](const DirectoryEntry& file) {
+    return BackupDirectory::GetManifestOwner(file.name) == name;
+  });
+}
+
 // With its manifests, an unpublished backup would look like one whose descriptor is lost.
 Status FinishRelease(const BackupDirectory& directory, const std::string& name) {
   ASSIGN_OR_RETURN(const std::vector<std::string> published_names, directory.ListBackups());
-  if (std::ranges::count(published_names, name) == 0) {
+  const bool is_published = std::ranges::count(published_names, name) > 0;
+  // No abort stops a completion that a bucket has accepted, so the descriptor may appear later. The
+  // manifests and the marker therefore stay for as long as that would be the latest backup.
+  if (IsBucketLocation(directory.GetPath())) {
+    ASSIGN_OR_RETURN(const bool has_manifest, HasManifest(directory, name));
+    if (has_manifest && (published_names.empty() || published_names.back() < name)) {
+      return OkStatus();
+    }
+    if (is_published && !has_manifest) {  // A deletion has preceded the descriptor.
+      RETURN_IF_ERROR(
+          RemoveFileIfPresent(directory.GetFileSystem(), directory.GetDescriptorPath(name)));
+    }
+  }
+  if (!is_published) {
     RETURN_IF_ERROR(
         RemoveFiles(directory, BackupDirectory::kManifestsName, [&](std::string_view file_name) {
           return BackupDirectory::GetManifestOwner(file_name) == name;
@@ -114,6 +135,27 @@ Status CheckHasNoOtherLock(const BackupDirectory& directory, std::string_view ow
   return OkStatus();
 }
 
+// A deletion whose lock is a plain file only checks it, so a paused one still removes a part after
+// its lock is broken. Only part generations make that harmless, which cluster version 3 lacks.
+Status CheckLocksCanBeBroken(const BackupDirectory& directory,
+                             std::span<const DirectoryEntry> other_locks) {
+  const auto file_lock = std::ranges::find_if(other_locks, [](const DirectoryEntry& lock) {
+    return IsDeletionLockName(lock.name) && !lock.is_directory;
+  });
+  if (file_lock == other_locks.end() || IsBucketLocation(directory.GetPath())) return OkStatus();
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.ListBackups());
+  for (const std::string& name : names) {
+    const StatusOr<proto::BackupDescriptor> descriptor = directory.ReadDescriptor(name);
+    if (descriptor.ok() && descriptor->has_complete_offsets()) return OkStatus();
+  }
+  return MakeError(StatusCode::kFailedPrecondition,
+                   "the deletion with the lock {} began on a full file system, and the directory "
+                   "has no backup from after `waybill upgrade finalize`, so it could still remove "
+                   "a part of the next backup; make sure that its process has ended, and then "
+                   "remove that file",
+                   directory.GetPath(kLocksName, file_lock->name));
+}
+
 Status CheckIsLatest(const BackupDirectory& directory, const std::string& name) {
   ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.ListBackups());
   if (names.empty() || names.back() < name) return OkStatus();
@@ -125,14 +167,21 @@ Status CheckIsLatest(const BackupDirectory& directory, const std::string& name) 
 
 }  // namespace
 
-Status PublishRecord(const BackupDirectory& directory, std::string_view name,
-                     const std::string& path, std::string_view bytes, uint64_t nonce) {
+StatusOr<std::unique_ptr<StagedFile>> StageRecord(const BackupDirectory& directory,
+                                                  std::string_view name, const std::string& path,
+                                                  std::string_view bytes, uint64_t nonce) {
   const std::string staged_path = directory.GetPath(
       kStagingName, BackupDirectory::MakeStagingPrefix(name, nonce).append(kStagedRecordName));
-  RETURN_IF_ERROR(CheckBackupLock(directory, name));
-  ASSIGN_OR_RETURN(const auto file, directory.GetStorage().StageFile(staged_path, path));
+  ASSIGN_OR_RETURN(auto file, directory.GetStorage().StageFile(staged_path, path));
   RETURN_IF_ERROR(file->AppendBytes(bytes));
   RETURN_IF_ERROR(file->FinishWriting());
+  return file;
+}
+
+Status PublishRecord(const BackupDirectory& directory, std::string_view name,
+                     const std::string& path, std::string_view bytes, uint64_t nonce) {
+  RETURN_IF_ERROR(CheckBackupLock(directory, name));
+  ASSIGN_OR_RETURN(const auto file, StageRecord(directory, name, path, bytes, nonce));
   return PublishStagedFile(directory, name, *file);
 }
 
@@ -239,8 +288,13 @@ Status BeginDeletion(const BackupDirectory& directory, uint64_t nonce, bool shou
   RETURN_IF_ERROR(
       directory.GetStorage().CreateRemovalLock(directory.GetPath(kLocksName, lock_name)));
   if (should_break_locks) {
+    ASSIGN_OR_RETURN(std::vector<DirectoryEntry> locks, directory.ListFiles(kLocksName));
+    std::erase_if(locks, [&](const DirectoryEntry& lock) { return lock.name == lock_name; });
+    RETURN_IF_ERROR(CheckLocksCanBeBroken(directory, locks));
     RETURN_IF_ERROR(ReleaseLocks(directory, {}, [&](std::string_view file_name) {
-      return file_name != lock_name && (IsLockName(file_name) || !GetOwnerName(file_name).empty());
+      return IsDeletionLockName(file_name)
+                 ? std::ranges::count(locks, file_name, &DirectoryEntry::name) > 0
+                 : !GetOwnerName(file_name).empty();
     }));
   }
   RETURN_IF_ERROR(CheckHasNoOtherLock(directory, lock_name));

@@ -16,6 +16,10 @@ StatusOr<bool> HasBackupLock(const BackupDirectory& directory, std::string_view 
 // Publishes a finished file, unless the backup has lost its lock. Whoever removes the lock then
 // discards the staged files, so a caller that is paused at any point publishes nothing afterwards.
 Status PublishStagedFile(const BackupDirectory& directory, std::string_view name, StagedFile& file);
+// Returns a finished file of bytes, whose target is path.
+StatusOr<std::unique_ptr<StagedFile>> StageRecord(const BackupDirectory& directory,
+                                                  std::string_view name, const std::string& path,
+                                                  std::string_view bytes, uint64_t nonce);
 // Stages bytes, and publishes them as path. The caller syncs its directory.
 Status PublishRecord(const BackupDirectory& directory, std::string_view name,
                      const std::string& path, std::string_view bytes, uint64_t nonce);

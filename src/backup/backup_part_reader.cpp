@@ -15,7 +15,7 @@ StatusOr<std::span<const StampedRow>> BackupPartReader::ReadNextRows() {
   if (file_error_.ok()) {
     auto rows = cursor_.ReadNextRows();
     if (rows.ok() && !rows->empty()) last_row_ = rows->back().GetBytes();
-    if (rows.ok() || IsRetryable(rows.status())) return rows;
+    if (rows.ok() || IsAccessError(rows.status())) return rows;
     file_error_ = source_->AnnotateError(rows.status());
     RETURN_IF_ERROR(OpenSalvager());
   }
@@ -24,7 +24,7 @@ StatusOr<std::span<const StampedRow>> BackupPartReader::ReadNextRows() {
 
 Status BackupPartReader::OpenSalvager() {
   const auto salvager = PartSalvager::Open(file_system_, path_);
-  if (!salvager.ok()) return IsRetryable(salvager.status()) ? salvager.status() : OkStatus();
+  if (!salvager.ok()) return IsAccessError(salvager.status()) ? salvager.status() : OkStatus();
   // The file may hold another part.
   const std::optional<PartDescription>& description = (*salvager)->GetDescription();
   if (!description || description->info == entry_.part) salvager_ = *salvager;
@@ -35,7 +35,7 @@ StatusOr<std::span<const StampedRow>> BackupPartReader::SalvageNextRows() {
   salvaged_rows_.clear();
   while (salvager_ && salvaged_rows_.empty()) {
     StatusOr<std::string> bytes = salvager_->ReadRows(/*target_bytes=*/1);
-    if (IsRetryable(bytes.status())) return bytes.status();
+    if (IsAccessError(bytes.status())) return bytes.status();
     if (!bytes.ok() || bytes->empty()) break;
     salvaged_bytes_ = *std::move(bytes);
     for (const RowView row : SplitRows(salvaged_bytes_)) {

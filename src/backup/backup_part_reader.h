@@ -18,9 +18,10 @@ class BackupPartReader {
  public:
   BackupPartReader(const BackupDirectory& directory, const BackupEntry& entry);
 
-  // Returns no rows at the end. They are valid until the next call. Any error is retryable.
+  // Returns no rows at the end. They are valid until the next call. Any error is an
+  // access error.
   StatusOr<std::span<const StampedRow>> ReadNextRows();
-  // Names the file, once it has proved to be damaged, missing or unreadable.
+  // Names the file, once it has proved to be damaged or missing.
   const Status& GetFileError() const { return file_error_; }
 
  private:

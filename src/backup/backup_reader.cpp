@@ -79,7 +79,7 @@ StatusOr<std::optional<BackupEntry>> BackupReader::FindNextEntry(std::vector<Sta
     const auto& reference = descriptor_.manifests(int(position_.manifest_index()));
     if (!manifest_ && hash_range_.Overlaps(FromProto(reference.hash_range()))) {
       auto manifest = directory_.ReadManifest(name_, reference);
-      if (IsRetryable(manifest.status())) return manifest.status();
+      if (IsAccessError(manifest.status())) return manifest.status();
       if (manifest.ok()) {
         manifest_ = *std::move(manifest);
       } else {

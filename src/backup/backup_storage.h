@@ -12,6 +12,12 @@
 
 namespace waybill {
 
+// Whether the storage has not answered, or has refused access, as with an expired token. That is no
+// evidence of a missing or damaged file.
+inline bool IsAccessError(const Status& status) {
+  return IsRetryable(status) || absl::IsUnknown(status);
+}
+
 // A file that is written sequentially, and is invisible until PublishFile. Destruction discards an
 // unpublished one. Blocking. After an error, only destruction is valid.
 class StagedFile {

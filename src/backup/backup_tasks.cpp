@@ -1,14 +1,18 @@
 #include "backup/backup_tasks.h"
 
+#include <algorithm>
 #include <optional>
+#include <ranges>
 #include <vector>
 
 #include "backup/backup_catalog.h"
 #include "backup/backup_locks.h"
 #include "backup/directory_policy.h"
+#include "backup/erasure_restore.h"
 #include "backup/offset_import.h"
 #include "backup/range_backup.h"
 #include "backup/range_restore.h"
+#include "backup/recorded_erasures.h"
 #include "common/log.h"
 #include "manifest/used_offsets.h"
 
@@ -58,10 +62,30 @@ Task<StatusOr<proto::BackupTotals>> CheckFiles(const BackupTaskContext& context,
   co_return totals;
 }
 
-Task<Status> CopyRange(const BackupTaskContext& context, bool should_verify_all) {
+Task<Status> CopyRange(const BackupTaskContext& context, bool allows_sampling) {
   CO_RETURN_IF_ERROR(co_await CheckLock(context));
-  CO_RETURN_IF_ERROR(co_await BackUpRange(context, should_verify_all));
+  CO_RETURN_IF_ERROR(co_await BackUpRange(context, allows_sampling));
   co_return co_await CheckLock(context);
+}
+
+Task<StatusOr<proto::ErasureRecordList>> CheckErasureRecords(const BackupTaskContext& context) {
+  const auto list_records = [](const BackupDirectory& directory, const std::string&) {
+    return ListErasureRecords(directory);
+  };
+  CO_ASSIGN_OR_RETURN(const auto file_names, co_await RunOnDirectory(context, list_records));
+  proto::ErasureRecordList list;
+  for (const std::string& file_name : file_names) {
+    const auto check_record = [file_name](const BackupDirectory& directory, const std::string&) {
+      return HasIntactErasureRecord(directory, file_name);
+    };
+    CO_ASSIGN_OR_RETURN(const bool is_intact, co_await RunOnDirectory(context, check_record));
+    list.add_names(file_name);
+    if (is_intact) continue;
+    list.add_lost_names(file_name);
+    LogWarning("an erasure record that earlier backups need is missing or damaged",
+               {{"path", context.directory.GetPath(BackupDirectory::kErasuresName, file_name)}});
+  }
+  co_return list;
 }
 
 Task<StatusOr<proto::BackupDescriptor>> MakeDescriptor(const BackupTaskContext& context,
@@ -75,6 +99,10 @@ Task<StatusOr<proto::BackupDescriptor>> MakeDescriptor(const BackupTaskContext& 
   if (const proto::Topology& topology = context.node.topology->GetMessage();
       topology.has_used_offsets()) {
     *descriptor.mutable_used_offsets() = topology.used_offsets();
+  }
+  if (context.node.topology->HasFeature(kErasureFeature)) {
+    CO_ASSIGN_OR_RETURN(*descriptor.mutable_erasure_records(),
+                        co_await CheckErasureRecords(context));
   }
   descriptor.set_has_complete_offsets(context.node.topology->HasFeature(kUnrecordedTimesFeature));
   descriptor.set_finish_time_us(context.node.runtime.clock.GetWallTimeUs());
@@ -122,19 +150,53 @@ Task<Status> AbortBackup(const BackupTaskContext& context) {
   co_return OkStatus();
 }
 
+StatusOr<proto::BackupSource> DescribeSource(const BackupDirectory& directory, const std::string&) {
+  proto::BackupSource source;
+  source.set_cluster_id(directory.GetClusterId());
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.ListBackups());
+  for (const std::string& name : std::views::reverse(names)) {
+    const StatusOr<proto::BackupDescriptor> descriptor = directory.ReadDescriptor(name);
+    if (!descriptor.ok()) continue;
+    source.set_erasure_record_time_us(descriptor->start_time_us());
+    break;
+  }
+  return source;
+}
+
+// The backup of a restored cluster into its source's directory, which must not hold its parts.
+Task<Status> RunSourceDirectoryTask(const BackupTaskContext& context, proto::BackupTaskKind kind) {
+  if (kind == proto::BACKUP_TASK_KIND_COPY_RANGE) co_return co_await RecordRangeErasures(context);
+  if (kind != proto::BACKUP_TASK_KIND_BEGIN_BACKUP) {
+    co_return context.directory.CheckOwner(context.node.topology->GetClusterId());
+  }
+  context.response.mutable_source()->set_cluster_id(context.directory.GetClusterId());
+  co_return OkStatus();
+}
+
+bool IsRestoreTask(proto::BackupTaskKind kind) {
+  return kind == proto::BACKUP_TASK_KIND_BEGIN_RESTORE ||
+         kind == proto::BACKUP_TASK_KIND_CHECK_DESCRIPTOR ||
+         kind == proto::BACKUP_TASK_KIND_RESTORE_RANGE;
+}
+
 Task<Status> BeginRestore(BackupTaskContext& context) {
   CO_ASSIGN_OR_RETURN(context.name, co_await RunOnDirectory(context, &FindBackup));
   CO_ASSIGN_OR_RETURN(const LoadedBackup backup, co_await RunOnDirectory(context, &LoadBackup));
   context.response.set_name(context.name);
   *context.response.mutable_totals() = backup.descriptor.totals();
+  if (!context.node.topology->HasFeature(kErasureFeature)) co_return OkStatus();
+  CO_ASSIGN_OR_RETURN(*context.response.mutable_source(),
+                      co_await RunOnDirectory(context, &DescribeSource));
   co_return OkStatus();
 }
 
 Task<Status> RunRestoreTask(const BackupTaskContext& context,
                             const proto::BackupTaskRequest& request) {
   StatusOr<LoadedBackup> backup = co_await RunOnDirectory(context, &LoadBackup);
-  if (!backup.ok() || request.kind() == proto::BACKUP_TASK_KIND_CHECK_DESCRIPTOR) {
-    co_return AddMountHint(backup.status());
+  if (!backup.ok()) co_return AddMountHint(backup.status());
+  // Every node runs this check, because a range may go to one of release 3, which ignores erasures.
+  if (request.kind() == proto::BACKUP_TASK_KIND_CHECK_DESCRIPTOR) {
+    co_return co_await CheckErasureSupport(context);
   }
   CO_RETURN_IF_ERROR(
       co_await ImportUsedOffsets(context, backup->descriptor, request.allows_other_tzdata()));
@@ -148,18 +210,22 @@ Task<StatusOr<BackupDirectory>> BackupTaskRunner::OpenDirectory(
   return worker_.RunJob([&file_system = node_.runtime.file_system, buckets = options_.buckets,
                          policy = DirectoryPolicy{options_.root, node_.data_directory},
                          requested_path = request.directory(), kind = request.kind(),
+                         accepts_source = request.accepts_source_directory(),
                          topology = node_.topology,
                          nonce = node_.runtime.random()]() -> StatusOr<BackupDirectory> {
     ASSIGN_OR_RETURN(const std::string path,
                      ResolveBackupDirectory(file_system, policy, requested_path));
     const StorageSelector storages(file_system, buckets);
+    const auto& source_ids = topology->GetMessage().settings().source_cluster_ids();
+    if (accepts_source && !source_ids.empty()) {
+      StatusOr<BackupDirectory> source = BackupDirectory::Open(storages, path);
+      if (source.ok() && std::ranges::count(source_ids, source->GetClusterId()) > 0) return source;
+    }
     if (kind == proto::BACKUP_TASK_KIND_BEGIN_BACKUP) {
       return BackupDirectory::OpenOrCreate(storages, path, topology->GetClusterId(),
                                            topology->GetFormats().metadata, nonce);
     }
-    const bool is_restore = kind == proto::BACKUP_TASK_KIND_BEGIN_RESTORE ||
-                            kind == proto::BACKUP_TASK_KIND_CHECK_DESCRIPTOR ||
-                            kind == proto::BACKUP_TASK_KIND_RESTORE_RANGE;
+    const bool is_restore = IsRestoreTask(kind);
     StatusOr<BackupDirectory> directory = is_restore
                                               ? BackupDirectory::OpenForReading(storages, path)
                                               : BackupDirectory::Open(storages, path);
@@ -179,13 +245,17 @@ Task<Status> BackupTaskRunner::RunTask(const proto::BackupTaskRequest& request,
   BackupTaskContext context{node_,          replicas_, topology_,
                             worker_,        options_,  std::move(directory),
                             request.name(), response};
+  if (!IsRestoreTask(request.kind()) &&
+      context.directory.GetClusterId() != node_.topology->GetClusterId()) {
+    co_return co_await RunSourceDirectoryTask(context, request.kind());
+  }
   switch (request.kind()) {
     case proto::BACKUP_TASK_KIND_BEGIN_BACKUP:
       co_return co_await RunOnDirectory(context, &BeginBackup);
     case proto::BACKUP_TASK_KIND_CHECK_LOCK:
       co_return co_await CheckLock(context);
     case proto::BACKUP_TASK_KIND_COPY_RANGE:
-      co_return co_await CopyRange(context, request.should_verify_all());
+      co_return co_await CopyRange(context, request.allows_sampling());
     case proto::BACKUP_TASK_KIND_COMMIT_BACKUP:
       co_return co_await CommitBackup(context, request);
     case proto::BACKUP_TASK_KIND_ABORT_BACKUP:

@@ -19,7 +19,7 @@ Status BackupTieReader::EraseSharedTies(const TieKey& key, TieVersions& stored_t
       EraseSharedTie(row, row.stamp.order_version, stored_ties);
       return true;
     });
-    if (IsRetryable(status)) return status;  // BackupReader reports damage.
+    if (IsAccessError(status)) return status;  // BackupReader reports damage.
   }
   return OkStatus();
 }

@@ -11,15 +11,15 @@ constexpr int kConcurrentPartCount = 8;
 
 struct Verifier {
   void AddResult(Status status) {
-    if (IsRetryable(status)) {
-      transient_error.Update(status);
+    if (IsAccessError(status)) {
+      access_error.Update(status);
     } else if (!status.ok()) {
       result.errors.push_back(std::move(status));
     }
   }
 
   Task<> VerifyParts(const proto::BackupManifest& manifest, int& next_index) {
-    while (transient_error.ok() && next_index < manifest.entries_size()) {
+    while (access_error.ok() && next_index < manifest.entries_size()) {
       const BackupPart file = GetEntry(manifest, next_index++).GetFile();
       AddResult(co_await RunOnWorker(workers, Lane::kBackup, [part = directory.OpenPart(file)] {
         return part->VerifyChecksums(OpenMode::kReadDirect);
@@ -34,7 +34,7 @@ struct Verifier {
   const BackupDirectory& directory;
   std::function<void(const BackupVerification&)> on_progress;
   BackupVerification result;
-  Status transient_error;  // It is no evidence of damage.
+  Status access_error;  // It is no evidence of damage.
 };
 
 }  // namespace
@@ -50,7 +50,7 @@ Task<StatusOr<BackupVerification>> VerifyBackup(
   Verifier verifier{workers, directory, std::move(on_progress), {.totals = descriptor.totals()}};
   for (const Status& error : backup.file_errors) verifier.AddResult(error);
   for (const proto::BackupManifestReference& reference : descriptor.manifests()) {
-    CO_RETURN_IF_ERROR(verifier.transient_error);
+    CO_RETURN_IF_ERROR(verifier.access_error);
     const StatusOr<proto::BackupManifest> manifest = co_await RunOnWorker(
         workers, Lane::kBackup,
         [directory, name, reference] { return directory.ReadManifest(name, reference); });
@@ -63,11 +63,11 @@ Task<StatusOr<BackupVerification>> VerifyBackup(
     }
     co_await tasks.WaitForAll();
   }
-  CO_RETURN_IF_ERROR(verifier.transient_error);
+  CO_RETURN_IF_ERROR(verifier.access_error);
   const std::vector<Status> errors = co_await RunOnWorker(
-      workers, Lane::kBackup, [directory] { return VerifyRecordedErasures(directory); });
+      workers, Lane::kBackup, [directory, descriptor] { return VerifyRecordedErasures(directory, descriptor); });
   for (const Status& error : errors) verifier.AddResult(error);
-  CO_RETURN_IF_ERROR(verifier.transient_error);
+  CO_RETURN_IF_ERROR(verifier.access_error);
   co_return std::move(verifier.result);
 }
 

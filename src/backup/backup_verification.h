@@ -16,7 +16,7 @@ struct BackupVerification {
 };
 
 // Reads every byte of the backup from the disk, and checks it against the checksum chain that ends
-// in the descriptor. Fails if LoadBackup does, and at a retryable error. Calls on_progress after
+// in the descriptor. Fails if LoadBackup does, and at an access error. Calls on_progress after
 // each part.
 Task<StatusOr<BackupVerification>> VerifyBackup(
     WorkerPool& workers, BackupDirectory directory, std::string name,

@@ -3,6 +3,8 @@
 #include "backup/recorded_erasures.h"
 #include "common/log.h"
 #include "part/row_order.h"
+#include "repair/quarantine_restore.h"
+#include "replica/write/conditional_erasures.h"
 
 namespace waybill {
 namespace {
@@ -21,34 +23,27 @@ struct Candidate {
   std::vector<VisiblePart> parts;
 };
 
-// Returns the candidates that cover no row of their parts. Blocks.
+// Returns the candidates that cover no event of their parts. Blocks.
 StatusOr<ReinsertedRows> SelectHarmlessErasures(const std::vector<Candidate>& candidates) {
   ReinsertedRows rows;
   for (const Candidate& candidate : candidates) {
     const RowView row(candidate.row.data());
-    const Erasure erasure = ParseErasureRow(row).value_or(Erasure());
-    bool covers_row = false;
-    const auto check_row = [&](RowView stored_row) {
-      covers_row |= erasure.kind == Erasure::Kind::kErase ||
-                    stored_row.ComputeTieBreaker() == erasure.event_digest;
-      return !covers_row;
-    };
-    const ShipmentScan scan{row.GetShipmentId(), row.GetHash(), candidate.time_range};
-    for (const VisiblePart& part : candidate.parts) {
-      const Status status = part.ScanShipment(scan, ReadMode::kBlocking, check_row);
-      if (!status.ok())
-        return MakeError(StatusCode::kUnavailable, "cannot read a part: {}", status);
-    }
-    if (!covers_row) rows.AddRow(row, kFirstClockOrder);
+    ASSIGN_OR_RETURN(
+        const bool covers_event,
+        CoversStoredEvent(row, candidate.parts, candidate.time_range.first, ReadMode::kBlocking));
+    if (!covers_event) rows.AddRow(row, kFirstClockOrder);
   }
   return rows;
 }
 
-Task<StatusOr<ReinsertedRows>> SelectErasures(const BackupTaskContext& context,
-                                              HashRange hash_range, std::span<const RowView> rows) {
+// This replica checks the stored events, and the writer those that commit later. Returns how many
+// of rows this replica has omitted.
+Task<StatusOr<size_t>> StoreErasures(const BackupTaskContext& context, WriteRouter& router,
+                                     HashRange hash_range, std::span<const RowView> rows) {
   proto::ReadOptions options;
   options.set_consistency(proto::CONSISTENCY_STRONG);
   CO_RETURN_IF_ERROR(co_await context.replicas.WaitUntilFresh(hash_range, options));
+  CO_ASSIGN_OR_RETURN(const LogIndex version, context.replicas.GetManifestVersion(hash_range));
   std::vector<Candidate> candidates;
   for (const RowView row : rows) {
     const std::optional<Erasure> erasure = ParseErasureRow(row);
@@ -60,16 +55,43 @@ Task<StatusOr<ReinsertedRows>> SelectErasures(const BackupTaskContext& context,
                         context.replicas.SelectShipmentParts(row.GetHash(), candidate.time_range,
                                                              /*recent_rows=*/nullptr, location));
   }
-  co_return co_await RunOnWorker(
-      context.node.runtime.workers, Lane::kBackground,
-      [candidates = std::move(candidates)] { return SelectHarmlessErasures(candidates); });
+  auto select = [candidates = std::move(candidates)] { return SelectHarmlessErasures(candidates); };
+  CO_ASSIGN_OR_RETURN(
+      ReinsertedRows selected_rows,
+      co_await RunOnWorker(context.node.runtime.workers, Lane::kBackground, std::move(select)));
+  const size_t omitted_count = rows.size() - selected_rows.GetRowCount();
+  router.SetErasureCheckVersion(version);
+  const RowWriter write_rows = [&router](ReinsertedRows batch) {
+    return router.WriteRows(std::move(batch.bytes), std::move(batch.order_versions));
+  };
+  CO_RETURN_IF_ERROR(
+      co_await InsertRows(context.node.runtime.clock, std::move(selected_rows), write_rows));
+  co_return omitted_count;
+}
+
+Status CheckErasureFeature(const BackupTaskContext& context) {
+  if (context.node.topology->HasFeature(kErasureFeature)) return OkStatus();
+  return absl::FailedPreconditionError(
+      "the directory has erasures, which need cluster version 4; run `waybill upgrade finalize`, "
+      "and repeat the restore");
 }
 
 }  // namespace
 
+Task<Status> CheckErasureSupport(const BackupTaskContext& context) {
+  const Status status = CheckErasureFeature(context);
+  if (status.ok()) co_return status;
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<std::string> names,
+      co_await context.worker.RunJob([directory = context.directory] {
+        return ListErasureRecords(directory);
+      }));
+  co_return names.empty() ? OkStatus() : status;
+}
+
 Task<StatusOr<std::shared_ptr<const ErasureSet>>> RestoreErasures(
     const BackupTaskContext& context, const proto::BackupDescriptor& descriptor,
-    HashRange hash_range, ErasureWriter write_rows) {
+    HashRange hash_range, bool should_store) {
   auto load = [directory = context.directory, name = context.name, descriptor,
                hash_range]() -> StatusOr<DirectoryErasures> {
     ASSIGN_OR_RETURN(std::string rows, LoadErasures(directory, name, descriptor, hash_range));
@@ -81,22 +103,19 @@ Task<StatusOr<std::shared_ptr<const ErasureSet>>> RestoreErasures(
   CO_ASSIGN_OR_RETURN(const DirectoryErasures erasures,
                       co_await context.worker.RunJob(std::move(load)));
   if (erasures.rows.empty()) co_return nullptr;
-  if (!context.node.topology->HasFeature(kErasureFeature)) {
-    co_return absl::FailedPreconditionError(
-        "the directory has erasures, which need cluster version 4; run `waybill upgrade finalize`, "
-        "and repeat the restore");
-  }
-  if (!write_rows) co_return erasures.set;
+  CO_RETURN_IF_ERROR(CheckErasureFeature(context));
+  if (!should_store) co_return erasures.set;
 
+  WriteRouter router(context.node.runtime, context.node.transfers->GetBulkRpc(), context.topology);
+  router.MarkAsBackground();
   const std::vector<RowView> all_rows = SplitRows(erasures.rows);
-  size_t skipped_count = all_rows.size();
+  size_t skipped_count = 0;
   for (std::span<const RowView> rows = all_rows; !rows.empty();) {
     const size_t count = std::min(rows.size(), kErasuresPerBatch);
-    CO_ASSIGN_OR_RETURN(ReinsertedRows selected_rows,
-                        co_await SelectErasures(context, hash_range, rows.first(count)));
+    CO_ASSIGN_OR_RETURN(const size_t omitted_count,
+                        co_await StoreErasures(context, router, hash_range, rows.first(count)));
     rows = rows.subspan(count);
-    skipped_count -= selected_rows.GetRowCount();
-    CO_RETURN_IF_ERROR(co_await write_rows(std::move(selected_rows)));
+    skipped_count += omitted_count;
   }
   if (skipped_count > 0) {
     LogWarning("a restore has not stored the erasures that cover events of this cluster",

@@ -2,19 +2,17 @@
 // stores them, but removes none of the target's own events.
 #pragma once
 
-#include <functional>
-
 #include "backup/task_context.h"
-#include "repair/reinserted_rows.h"
 
 namespace waybill {
 
-using ErasureWriter = std::function<Task<Status>(ReinsertedRows rows)>;
+// Fails if the directory has erasures, and the cluster's version has none.
+Task<Status> CheckErasureSupport(const BackupTaskContext& context);
 
-// Returns the directory's erasures within hash_range, or null if it has none. Unless write_rows is
-// null, it gets each of them that covers no stored event.
+// Returns the directory's erasures within hash_range, or null if it has none. With should_store, it
+// first stores each of them that covers no stored event.
 Task<StatusOr<std::shared_ptr<const ErasureSet>>> RestoreErasures(
     const BackupTaskContext& context, const proto::BackupDescriptor& descriptor,
-    HashRange hash_range, ErasureWriter write_rows);
+    HashRange hash_range, bool should_store);
 
 }  // namespace waybill

@@ -59,7 +59,7 @@ StatusOr<PartGenerations> PartGenerations::Load(const BackupDirectory& directory
   for (; !names.empty(); names.pop_back()) {
     Status status = result.AddListedParts(directory, names.back(), hash_range);
     if (status.ok()) break;
-    if (IsRetryable(status)) return status;
+    if (IsAccessError(status)) return status;
   }
   return result;
 }
@@ -71,7 +71,7 @@ Status PartGenerations::AddListedParts(const BackupDirectory& directory, const s
   for (const proto::BackupManifestReference& reference : backup.descriptor.manifests()) {
     if (!hash_range.Overlaps(FromProto(reference.hash_range()))) continue;
     const StatusOr<proto::BackupManifest> manifest = directory.ReadManifest(name, reference);
-    if (IsRetryable(manifest.status())) return manifest.status();
+    if (IsAccessError(manifest.status())) return manifest.status();
     status.Update(manifest.status());
     if (!manifest.ok()) continue;
     for (const BackupPart& part : ListParts(*manifest)) {

@@ -140,7 +140,7 @@ Task<StatusOr<bool>> HasIntactPart(const BackupTaskContext& context, BackupPart 
     LogWarning("cannot reuse a part of an earlier backup",
                {{"path", context.directory.GetPartPath(file)}, {"error", status}});
   }
-  if (IsRetryable(status)) co_return status;
+  if (IsAccessError(status)) co_return status;
   co_return status.ok();
 }
 

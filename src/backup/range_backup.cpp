@@ -36,8 +36,8 @@ class RangeBackup {
         response_(context.response),
         hash_range_(FromProto(context.response.range().hash_range())) {}
 
-  Task<Status> Run(bool should_verify_all) {
-    if (has_schedule_ && !should_verify_all) CO_RETURN_IF_ERROR(co_await LoadSchedule());
+  Task<Status> Run(bool allows_sampling) {
+    if (has_schedule_ && allows_sampling) CO_RETURN_IF_ERROR(co_await LoadSchedule());
     if (context_.node.topology->HasFeature(kPartGenerationFeature)) {
       const auto load = [directory = context_.directory, hash_range = hash_range_] {
         return PartGenerations::Load(directory, hash_range);
@@ -83,7 +83,7 @@ class RangeBackup {
     };
     const StatusOr<int64_t> start_us = co_await context_.worker.RunJob(read_start_time);
     if (start_us.ok()) schedule_ = {*start_us, clock_.GetWallTimeUs()};
-    co_return IsRetryable(start_us.status()) ? start_us.status() : OkStatus();
+    co_return IsAccessError(start_us.status()) ? start_us.status() : OkStatus();
   }
 
   // Copies merged parts in rounds, and pins only those in transit, until few bytes are missing.
@@ -233,7 +233,8 @@ class RangeBackup {
   }
 
   Task<Status> ReusePartIfIntact(QueuedPart part) {
-    if (schedule_.SelectPart(part.info)) {
+    // RecordErasures reads the directory's copy.
+    if (HasErasureRows(part.info) || schedule_.SelectPart(part.info)) {
       CO_ASSIGN_OR_RETURN(const bool is_intact,
                           co_await HasIntactPart(context_, generations_.SelectFile(part.info)));
       if (!is_intact) {
@@ -375,8 +376,37 @@ RangeSnapshot SelectSnapshot(const PartIndex& index, HashRange hash_range, LogIn
   return snapshot;
 }
 
-Task<Status> BackUpRange(const BackupTaskContext& context, bool should_verify_all) {
-  co_return co_await RangeBackup(context).Run(should_verify_all);
+Task<Status> BackUpRange(const BackupTaskContext& context, bool allows_sampling) {
+  co_return co_await RangeBackup(context).Run(allows_sampling);
+}
+
+Task<Status> RecordRangeErasures(const BackupTaskContext& context) {
+  const HashRange hash_range = FromProto(context.response.range().hash_range());
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica,
+                      context.replicas.FindReplica(hash_range));
+  proto::ReadOptions options;
+  options.set_consistency(proto::CONSISTENCY_STRONG);
+  CO_RETURN_IF_ERROR(co_await replica->WaitUntilFresh(options));
+  const TimeRange times{kErasureTime, kErasureTime};
+  CO_ASSIGN_OR_RETURN(std::vector<VisiblePart> parts,
+                      replica->PinParts(replica->GetSearchIndex().SelectByRanges(hash_range, times),
+                                        hash_range, times));
+  auto read_rows = [parts = std::move(parts)]() -> StatusOr<std::string> {
+    std::string rows;
+    for (const VisiblePart& part : parts) {
+      const Status status = AppendPartErasures(part, rows);
+      if (!status.ok()) return absl::UnavailableError(status.message());
+    }
+    return rows;
+  };
+  CO_ASSIGN_OR_RETURN(std::string rows, co_await RunOnWorker(context.node.runtime.workers,
+                                                             Lane::kBackground, std::move(read_rows)));
+  auto record = [directory = context.directory, name = context.name, rows = std::move(rows),
+                 format_version = context.node.topology->GetFormats().metadata,
+                 nonce = context.node.runtime.random()] {
+    return RecordForeignErasures(directory, name, rows, format_version, nonce);
+  };
+  co_return co_await context.worker.RunJob(std::move(record));
 }
 
 }  // namespace waybill

@@ -16,7 +16,10 @@ RangeSnapshot SelectSnapshot(const PartIndex& index, HashRange hash_range, LogIn
 
 // Copies the parts that the directory lacks from this node's replica, and writes the manifest of
 // the task's hash range. It has every event that was acknowledged before this call. See
-// journal/backup.md.
-Task<Status> BackUpRange(const BackupTaskContext& context, bool should_verify_all);
+// journal/backup.md. It reads every part that it reuses, unless allows_sampling.
+Task<Status> BackUpRange(const BackupTaskContext& context, bool allows_sampling);
+
+// Records only the erasures of the task's hash range, in the directory of another cluster.
+Task<Status> RecordRangeErasures(const BackupTaskContext& context);
 
 }  // namespace waybill

@@ -60,13 +60,10 @@ class RangeRestore {
     const bool has_order_stamps = context_.node.topology->HasFeature(kOrderStampFeature);
     proto::RangeProgress& checkpoint = *context_.response.mutable_range();
     // An earlier task with a checkpoint has stored them.
-    ErasureWriter write_erasures;
-    if (checkpoint.position().ByteSizeLong() == 0) {
-      write_erasures = std::bind_front(&RangeRestore::WriteErasures, this);
-    }
+    const bool should_store = checkpoint.position().ByteSizeLong() == 0;
     CO_ASSIGN_OR_RETURN(
         const auto erasures,
-        co_await RestoreErasures(context_, backup.descriptor, selected_hashes, write_erasures));
+        co_await RestoreErasures(context_, backup.descriptor, selected_hashes, should_store));
     const auto reader = context_.worker.MakeShared<BackupReader>(context_.directory, context_.name,
                                                                  backup.descriptor, hash_range_,
                                                                  checkpoint.position(), selection);
@@ -213,10 +210,6 @@ class RangeRestore {
     should_yield_ = result.has_client_writes || !result.error.ok() ||
                     clock_.GetTime() - start_time > kMaxWriteLatency;
     co_return result;
-  }
-
-  Task<Status> WriteErasures(ReinsertedRows rows) {
-    return InsertRows(clock_, std::move(rows), std::bind_front(&RangeRestore::WriteRows, this));
   }
 
   Task<> WriteBatch(ReinsertedRows rows) {

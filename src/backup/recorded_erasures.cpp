@@ -2,6 +2,10 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
+#include <ranges>
+#include <set>
+
 #include "backup/backup_locks.h"
 #include "part/part_merger.h"
 #include "proto/changes.pb.h"
@@ -14,21 +18,25 @@ constexpr std::string_view kSubdirectory = BackupDirectory::kErasuresName;
 // The first hash, the last hash and the checksum.
 constexpr std::string_view kNamePattern =
     "################-################-################.erasures";
+// With a file of this suffix, the operator accepts the loss of a record.
+constexpr std::string_view kLossMarkerSuffix = ".lost";
 constexpr size_t kHexWordSize = 16;
 constexpr size_t kMaxFileBytes = 16 * kMiB;
 
 using ErasureVisitor = absl::FunctionRef<void(RowView)>;
+using RecordPublisher = absl::FunctionRef<Status(const std::string& path, std::string_view bytes)>;
 
 Status VisitFile(const BackupDirectory& directory, const std::string& file_name,
                  ErasureVisitor visitor) {
   const std::string path = directory.GetPath(kSubdirectory, file_name);
   proto::RecordedErasures message;
-  const Status status = ReadRecordFile(directory.GetFileSystem(), path, message).status();
-  if (absl::IsDataLoss(status)) {
+  Status status = ReadRecordFile(directory.GetFileSystem(), path, message).status();
+  if (absl::IsNotFound(status)) status = MakeCorruptionError("erasure record {} is missing", path);
+  if (IsDamage(status)) {
     return MakeError(StatusCode::kDataLoss,
                      "{}; a restore could return the events that it has erased; replace the file "
-                     "from a copy, or else remove it",
-                     status);
+                     "from a copy, or else accept that by creating {}{}",
+                     status, path, kLossMarkerSuffix);
   }
   RETURN_IF_ERROR(status);
   ASSIGN_OR_RETURN(const std::vector<RowView> rows, ParseRows(message.rows()));
@@ -36,31 +44,52 @@ Status VisitFile(const BackupDirectory& directory, const std::string& file_name,
   return OkStatus();
 }
 
-// Returns an error for each file that may have erasures within hash_range, and cannot be read.
-std::vector<Status> VisitRecordedErasures(const BackupDirectory& directory, HashRange hash_range,
-                                          ErasureVisitor visitor) {
-  const auto files = directory.ListFiles(kSubdirectory);
-  if (!files.ok()) return {files.status()};
+// Each list includes the earlier ones. Release 4.0 writes none.
+StatusOr<proto::ErasureRecordList> ReadLatestRecordList(const BackupDirectory& directory) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.ListBackups());
+  for (const std::string& name : std::views::reverse(names)) {
+    const StatusOr<proto::BackupDescriptor> descriptor = directory.ReadDescriptor(name);
+    if (IsAccessError(descriptor.status())) return descriptor.status();
+    if (descriptor.ok() && descriptor->has_erasure_records()) return descriptor->erasure_records();
+  }
+  return proto::ErasureRecordList();
+}
+
+bool MayHaveHashes(const std::string& file_name, HashRange hash_range) {
+  const auto parse_hash = [&file_name](size_t offset) {
+    return ParseHex64(file_name.substr(offset, kHexWordSize)).value_or(0);
+  };
+  return hash_range.Overlaps({parse_hash(0), parse_hash(kHexWordSize + 1)});
+}
+
+// Returns an error for each record that may have erasures within hash_range, and cannot be read,
+// unless its loss is in lost_names or the operator has accepted it.
+std::vector<Status> VisitRecordedErasures(
+    const BackupDirectory& directory, HashRange hash_range,
+    const google::protobuf::RepeatedPtrField<std::string>& lost_names, ErasureVisitor visitor) {
+  const StatusOr<std::vector<std::string>> file_names = ListErasureRecords(directory);
+  if (!file_names.ok()) return {file_names.status()};
+  const auto is_loss_accepted = [&](const std::string& file_name) {
+    const std::string path = directory.GetPath(kSubdirectory, file_name).append(kLossMarkerSuffix);
+    return std::ranges::find(lost_names, file_name) != lost_names.end() ||
+           directory.GetFileSystem().OpenFile(path, OpenMode::kRead).ok();
+  };
   std::vector<Status> errors;
-  for (const DirectoryEntry& file : *files) {
-    if (!MatchesPattern(file.name, kNamePattern)) continue;
-    const auto parse_hash = [&file](size_t offset) {
-      return ParseHex64(file.name.substr(offset, kHexWordSize)).value_or(0);
-    };
-    if (!hash_range.Overlaps({parse_hash(0), parse_hash(kHexWordSize + 1)})) continue;
-    Status status = VisitFile(directory, file.name, [&](RowView row) {
+  for (const std::string& file_name : *file_names) {
+    if (!MayHaveHashes(file_name, hash_range)) continue;
+    Status status = VisitFile(directory, file_name, [&](RowView row) {
       if (hash_range.Contains(row.GetHash())) visitor(row);
     });
-    if (!status.ok()) errors.push_back(std::move(status));
+    if (status.ok() || (IsDamage(status) && is_loss_accepted(file_name))) continue;
+    errors.push_back(std::move(status));
+    if (IsAccessError(errors.back())) break;
   }
   return errors;
 }
 
-// Omits the rows of kind kReorder, which the backup has applied to its parts.
-Status VisitPartErasures(const BackupDirectory& directory, const BackupEntry& entry,
-                         HashRange hash_range, ErasureVisitor visitor) {
-  if (!HasErasureRows(entry.entry.part)) return OkStatus();
-  const VisiblePart part{directory.OpenPart(entry.GetFile()), entry.entry.visible_range};
+// Omits the rows of kind kReorder, which a backup applies to its parts.
+Status VisitPartErasures(const VisiblePart& part, HashRange hash_range, ErasureVisitor visitor) {
+  if (!HasErasureRows(part.part->GetInfo())) return OkStatus();
   const auto visit_row = [&](RowView row) {
     const std::optional<Erasure> erasure = ParseErasureRow(row);
     if (erasure && erasure->kind != Erasure::Kind::kReorder) visitor(row);
@@ -70,28 +99,19 @@ Status VisitPartErasures(const BackupDirectory& directory, const BackupEntry& en
   return ScanParts({&part, 1}, hash_range, std::nullopt, visit_row, failed_part);
 }
 
-Status PublishErasures(const BackupDirectory& directory, std::string_view name, std::string rows,
-                       uint16_t format_version, uint64_t nonce) {
-  HashRange hull = HashRange::MakeEmpty();
-  for (const RowView row : SplitRows(rows)) hull.Include(row.GetHash());
-  proto::RecordedErasures message;
-  message.set_rows(std::move(rows));
-  const std::string bytes = EncodeBackupRecord(message, format_version);
-  const std::string file_name = fmt::format("{:016x}-{:016x}-{:016x}.erasures", hull.first,
-                                            hull.last, ComputeChecksum(bytes));
-  return PublishRecord(directory, name, directory.GetPath(kSubdirectory, file_name), bytes, nonce);
+VisiblePart OpenEntry(const BackupDirectory& directory, const BackupEntry& entry) {
+  return {directory.OpenPart(entry.GetFile()), entry.entry.visible_range};
 }
 
-}  // namespace
-
-Status RecordErasures(const BackupDirectory& directory, std::string_view name,
-                      std::span<const BackupEntry> entries, uint16_t format_version,
-                      uint64_t nonce) {
-  HashRange hash_range = HashRange::MakeEmpty();
-  for (const BackupEntry& entry : entries) {
-    if (HasErasureRows(entry.entry.part)) hash_range.Include(entry.entry.visible_range);
-  }
-  if (hash_range.IsEmpty()) return OkStatus();
+// Publishes those of the concatenated rows that no intact record has.
+Status RecordNewErasures(const BackupDirectory& directory, std::string_view rows,
+                         uint16_t format_version, RecordPublisher publish) {
+  if (rows.empty()) return OkStatus();
+  const auto compute_hull = [](std::string_view bytes) {
+    HashRange hull = HashRange::MakeEmpty();
+    for (const RowView row : SplitRows(bytes)) hull.Include(row.GetHash());
+    return hull;
+  };
   FileSystem& file_system = directory.GetFileSystem();
   RETURN_IF_ERROR(file_system.CreateDirectories(directory.GetPath(kSubdirectory)));
 
@@ -100,21 +120,74 @@ Status RecordErasures(const BackupDirectory& directory, std::string_view name,
   const auto add_key = [&recorded_keys](RowView row) {
     return recorded_keys.emplace(row.GetHash(), row.ComputeDigest()).second;
   };
-  VisitRecordedErasures(directory, hash_range, add_key);
-  std::vector<std::string> files;
-  const auto add_row = [&](RowView row) {
-    if (!add_key(row)) return;
-    if (files.empty() || files.back().size() >= kMaxFileBytes) files.emplace_back();
-    files.back() += row.GetBytes();
-  };
-  for (const BackupEntry& entry : entries) {
-    RETURN_IF_ERROR(VisitPartErasures(directory, entry, hash_range, add_row));
+  for (const Status& error : VisitRecordedErasures(directory, compute_hull(rows), {}, add_key)) {
+    if (IsAccessError(error)) return error;
   }
-  for (std::string& rows : files) {
-    RETURN_IF_ERROR(PublishErasures(directory, name, std::move(rows), format_version, nonce));
+  std::vector<proto::RecordedErasures> records;
+  for (const RowView row : SplitRows(rows)) {
+    if (!add_key(row)) continue;
+    if (records.empty() || records.back().rows().size() >= kMaxFileBytes) records.emplace_back();
+    records.back().mutable_rows()->append(row.GetBytes());
+  }
+  for (const proto::RecordedErasures& record : records) {
+    const HashRange hull = compute_hull(record.rows());
+    const std::string bytes = EncodeBackupRecord(record, format_version);
+    const std::string file_name = fmt::format("{:016x}-{:016x}-{:016x}.erasures", hull.first,
+                                              hull.last, ComputeChecksum(bytes));
+    RETURN_IF_ERROR(publish(directory.GetPath(kSubdirectory, file_name), bytes));
   }
   // Also without a new file: the writer of an earlier one may have crashed before this step.
   return file_system.SyncDirectory(directory.GetPath(kSubdirectory));
+}
+
+}  // namespace
+
+Status AppendPartErasures(const VisiblePart& part, std::string& rows) {
+  return VisitPartErasures(part, {}, [&rows](RowView row) { rows += row.GetBytes(); });
+}
+
+Status RecordErasures(const BackupDirectory& directory, std::string_view name,
+                      std::span<const BackupEntry> entries, uint16_t format_version,
+                      uint64_t nonce) {
+  std::string rows;
+  for (const BackupEntry& entry : entries) {
+    RETURN_IF_ERROR(AppendPartErasures(OpenEntry(directory, entry), rows));
+  }
+  return RecordNewErasures(directory, rows, format_version,
+                           [&](const std::string& path, std::string_view bytes) {
+                             return PublishRecord(directory, name, path, bytes, nonce);
+                           });
+}
+
+Status RecordForeignErasures(const BackupDirectory& directory, std::string_view name,
+                             std::string_view rows, uint16_t format_version, uint64_t nonce) {
+  FileSystem& file_system = directory.GetFileSystem();
+  file_system.RestrictModes(directory.GetPath());
+  const auto publish = [&](const std::string& path, std::string_view bytes) -> Status {
+    RETURN_IF_ERROR(
+        file_system.CreateDirectories(directory.GetPath(BackupDirectory::kStagingName)));
+    ASSIGN_OR_RETURN(const auto file, StageRecord(directory, name, path, bytes, nonce));
+    return file->PublishFile();
+  };
+  const Status status = RecordNewErasures(directory, rows, format_version, publish);
+  // A backup or a deletion of the owner has discarded the staged file.
+  return absl::IsNotFound(status) ? absl::UnavailableError(status.message()) : status;
+}
+
+StatusOr<std::vector<std::string>> ListErasureRecords(const BackupDirectory& directory) {
+  ASSIGN_OR_RETURN(const proto::ErasureRecordList list, ReadLatestRecordList(directory));
+  std::set<std::string> names(list.names().begin(), list.names().end());
+  ASSIGN_OR_RETURN(const auto files, directory.ListFiles(kSubdirectory));
+  for (const DirectoryEntry& file : files) names.insert(file.name);
+  std::erase_if(names, [](const std::string& name) { return !MatchesPattern(name, kNamePattern); });
+  return std::vector(names.begin(), names.end());
+}
+
+StatusOr<bool> HasIntactErasureRecord(const BackupDirectory& directory,
+                                      const std::string& file_name) {
+  const Status status = VisitFile(directory, file_name, [](RowView) {});
+  if (status.ok() || IsDamage(status)) return status.ok();
+  return status;
 }
 
 StatusOr<std::string> LoadErasures(const BackupDirectory& directory, std::string_view name,
@@ -125,24 +198,28 @@ StatusOr<std::string> LoadErasures(const BackupDirectory& directory, std::string
   const auto add_row = [&](RowView row) {
     if (keys.emplace(row.GetHash(), row.ComputeDigest()).second) rows += row.GetBytes();
   };
-  const std::vector<Status> errors = VisitRecordedErasures(directory, hash_range, add_row);
+  const std::vector<Status> errors = VisitRecordedErasures(
+      directory, hash_range, descriptor.erasure_records().lost_names(), add_row);
   if (!errors.empty()) return errors.front();
-  // A copy of the directory may lack those files. BackupReader reports the damaged ones of these.
+  // These stand in for the lost records. BackupReader reports the damaged ones.
   for (const proto::BackupManifestReference& reference : descriptor.manifests()) {
     if (!hash_range.Overlaps(FromProto(reference.hash_range()))) continue;
     const StatusOr<proto::BackupManifest> manifest = directory.ReadManifest(name, reference);
-    if (IsRetryable(manifest.status())) return manifest.status();
+    if (IsAccessError(manifest.status())) return manifest.status();
     if (!manifest.ok()) continue;
     for (int index = 0; index < manifest->entries_size(); ++index) {
-      Status status = VisitPartErasures(directory, GetEntry(*manifest, index), hash_range, add_row);
-      if (IsRetryable(status)) return status;
+      Status status =
+          VisitPartErasures(OpenEntry(directory, GetEntry(*manifest, index)), hash_range, add_row);
+      if (IsAccessError(status)) return status;
     }
   }
   return rows;
 }
 
-std::vector<Status> VerifyRecordedErasures(const BackupDirectory& directory) {
-  return VisitRecordedErasures(directory, {}, [](RowView) {});
+std::vector<Status> VerifyRecordedErasures(const BackupDirectory& directory,
+                                           const proto::BackupDescriptor& descriptor) {
+  return VisitRecordedErasures(directory, {}, descriptor.erasure_records().lost_names(),
+                               [](RowView) {});
 }
 
 }  // namespace waybill

@@ -371,6 +371,24 @@ void RaiseSettingsRevision(const Topology& topology, proto::TopologyEffect& effe
   effect.mutable_settings()->set_revision(logged.revision() + 1);
 }
 
+// A backup records erasures in another cluster's directory only with this evidence, because they
+// remove events from every later restore of it.
+void PlanSourceCluster(const Topology& topology, const proto::Operation& operation,
+                       proto::TopologyEffect& effect) {
+  constexpr int kMaxSourceCount = 16;
+  const ClusterId source_id = operation.backup().source().cluster_id();
+  const proto::Settings& logged = topology.GetMessage().settings();
+  if (operation.spec().kind() != proto::OPERATION_KIND_RESTORE || source_id == 0 ||
+      source_id == topology.GetClusterId() ||
+      std::ranges::count(logged.source_cluster_ids(), source_id) > 0) {
+    return;
+  }
+  if (!effect.has_settings()) *effect.mutable_settings() = logged;
+  auto& source_ids = *effect.mutable_settings()->mutable_source_cluster_ids();
+  if (source_ids.size() >= kMaxSourceCount) source_ids.erase(source_ids.begin());
+  source_ids.Add(source_id);
+}
+
 Status PlanKeys(const ClusterState& state, const proto::KeyChange& change,
                 proto::TopologyEffect& effect) {
   const proto::KeySet& logged = state.GetTopology()->GetMessage().api_keys();
@@ -453,6 +471,7 @@ StatusOr<proto::TopologyEffect> PlanTopologyChange(const ClusterState& state,
     RETURN_IF_ERROR(PlanForgetting(topology, command.forgotten_node_id(), effect));
   }
   RaiseSettingsRevision(topology, effect);
+  PlanSourceCluster(topology, command.operation(), effect);
   return effect;
 }
 

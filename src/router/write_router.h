@@ -35,6 +35,8 @@ class WriteRouter {
   void MarkAsRestoring() { request_.set_is_restore(true); }
   // The same for WriteRequest::is_background.
   void MarkAsBackground() { request_.set_is_background(true); }
+  // The same for WriteRequest::erasure_check_version.
+  void SetErasureCheckVersion(LogIndex version) { request_.set_erasure_check_version(version); }
   bool HasRecentWrites() const;
 
  private:

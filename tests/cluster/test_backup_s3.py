@@ -303,6 +303,54 @@ def test_delayed_removal_spares_the_next_backup(target, location, proxy, is_lock
     assert restore["duplicates"] == first["events"]
 
 
+@pytest.mark.parametrize("is_pruned", [False, True], ids=["kept", "pruned"])
+def test_descriptor_that_appears_after_a_cancellation_breaks_no_restore(
+    target, location, proxy, server, is_pruned
+):
+    target.get_api().save_events(make_batch(10))
+    run_operation(target, "backup", location.url)
+    [earlier_key] = location.list_keys("backups")
+    is_held, is_released = threading.Event(), threading.Event()
+    descriptors = {}
+
+    def delay_descriptor(request):
+        """Let the upload complete, and hide the object before the node's next request."""
+        if descriptors or not (keys := set(location.list_keys("backups")) - {earlier_key}):
+            return
+        [key] = keys
+        descriptors[key] = server.call_bucket("GET", key)
+        server.call_bucket("DELETE", key)
+        is_held.set()
+        is_released.wait(TIMEOUT_SECONDS)
+
+    proxy.choose_fault = delay_descriptor
+    operation_id = submit_operation(target, "backup", location.url)
+    assert is_held.wait(TIMEOUT_SECONDS)
+    assert "may be complete" in cancel_operation(target, operation_id)["error"]
+    is_released.set()
+    if is_pruned:
+        location.run_command("prune")
+    [(key, content)] = descriptors.items()
+    server.call_bucket("PUT", key, body=content)
+    assert run_operation(target, "restore", location.url)["restore"]["duplicates"] == 10
+    run_operation(target, "backup", location.url)
+    assert location.run_command("verify", *location.list_names())["ok"]
+    location.wait_until_idle()
+
+
+def test_refusal_is_not_reported_as_damage(target, location, proxy):
+    target.get_api().save_events(make_batch(10))
+    run_operation(target, "backup", location.url)
+    for subdirectory in "parts", "manifests":
+        proxy.choose_fault = lambda request, name=subdirectory: (
+            (400, format_error("ExpiredToken")) if f"/{name}/" in request.path else None
+        )
+        result = run_waybill("backup", "verify", location.url, *location.flags, expected_exit_code=1)
+        for text in result.stdout + result.stderr, get_failure(target, "restore", location.url):
+            assert "ExpiredToken" in text
+            assert "damaged" not in text.lower()
+
+
 def test_cancelled_backup_leaves_no_upload(source, location):
     with limit_transfers(source, "256KiB/s"):
         operation_id = submit_operation(source, "backup", location.url)

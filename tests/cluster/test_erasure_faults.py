@@ -127,7 +127,9 @@ def test_restore_keeps_the_erasures_and_refuses_a_damaged_record_of_them(cluster
     with reserve_cluster(tmp_path / "target") as target:
         target.bring_up("--shards", 1)
         assert path.name in get_failure(target, "restore", directory)
-        path.unlink()  # The backup's own parts have them too.
+        path.unlink()
+        assert path.name in get_failure(target, "restore", directory)
+        path.with_name(path.name + ".lost").touch()  # The backup's own parts have them too.
         run_operation(target, "restore", directory)
         events.assert_erased(target.get_api())
 

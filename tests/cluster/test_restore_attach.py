@@ -94,7 +94,7 @@ def test_cancelled_attach_has_exact_counts_and_leaves_no_file(new_cluster, backu
     wait_until(lambda: not list_staged_files(cluster), "the removal of the staged files")
 
 
-def test_backup_reads_a_large_reused_part_only_on_request(new_cluster, tmp_path):
+def test_backup_skips_a_large_reused_part_only_on_request(new_cluster, tmp_path):
     cluster, directory = new_cluster, tmp_path / "backups"
     cluster.bring_up("--shards", 1)
     events = [
@@ -104,9 +104,9 @@ def test_backup_reads_a_large_reused_part_only_on_request(new_cluster, tmp_path)
     run_operation(cluster, "backup", directory)
     path = max(list_stored_parts(directory).values(), key=lambda path: path.stat().st_size)
     flip_bit(path, path.stat().st_size // 2)
-    counts = run_operation(cluster, "backup", directory)["backup"]
+    counts = run_operation(cluster, "backup", directory, "--no-verify-all")["backup"]
     assert counts["verified_bytes"] <= 16 << 20 < counts["reused_bytes"]
-    assert (
-        run_operation(cluster, "backup", directory, "--verify-all")["backup"]["repaired_parts"] == 1
-    )
-    assert run_waybill_json("backup", "verify", directory)["ok"]
+    for flags in [], ["--verify-all"]:
+        assert run_operation(cluster, "backup", directory, *flags)["backup"]["repaired_parts"] == 1
+        assert run_waybill_json("backup", "verify", directory)["ok"]
+        flip_bit(path, path.stat().st_size // 2)

@@ -115,6 +115,9 @@ waybill_add_scripted_mutation_test(no_undecided_part_wait undecided_parts_test
   *.OldLogAfterThePowerLossOfASite/* ${pattern})
 waybill_add_scripted_mutation_test(no_log_suspicion undecided_parts_test
   *.SuspectLogUnderRunningCoordinators/* ${pattern})
+foreach(mutation unconditional_erasures no_erasure_conflict)
+  waybill_add_scripted_mutation_test(${mutation} restored_erasure_test * "an event is lost")
+endforeach()
 foreach(mutation unverified_index no_directory_reset)
   waybill_add_scripted_mutation_test(${mutation} index_test * ${pattern})
 endforeach()

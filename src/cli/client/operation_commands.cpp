@@ -135,7 +135,7 @@ Status RunSubmitOperation(const SubmitOptions& options, OutputFormat format) {
                {"dry_run", options.is_dry_run},  {"request_id", request_id}};
   if (options.kind == "forget_node") body["allow_data_loss"] = options.allows_data_loss;
   if (options.allows_other_tzdata) body["allow_other_tzdata"] = true;
-  if (options.should_verify_all) body["verify_all"] = true;
+  if (options.should_verify_all) body["verify_all"] = *options.should_verify_all;
   if (!options.tie_order.empty()) body["tie_order"] = options.tie_order;
   for (const auto& [name, value] : options.restore_filter) body[name] = value;
   ASSIGN_OR_RETURN(const HttpRequest request, MakeJsonRequest(kOperationsTarget, body));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 #include "cli/client/connection.h"
 #include "common/ids.h"
@@ -21,7 +22,7 @@ struct SubmitOptions {
   bool allows_data_loss = false;
   bool allows_other_tzdata = false;
   std::string tie_order;
-  bool should_verify_all = false;
+  std::optional<bool> should_verify_all;
   // The parameters that select the events of a partial restore, by their names in the HTTP API.
   std::map<std::string, std::string> restore_filter;
   bool should_wait = false;

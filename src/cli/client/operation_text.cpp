@@ -72,6 +72,11 @@ std::string FormatBackupResult(const Json& operation) {
     if (const uint64_t count = GetCount(restore, "uncertain_duplicates"); count > 0) {
       text += fmt::format("An interrupted attempt may have inserted {} of those present.\n", count);
     }
+    if (HasValue(restore, "erasures_recorded_until")) {
+      text += fmt::format(
+          "The directory's latest backup has recorded the erasures until {}; repeat any later one.\n",
+          EscapeText(FormatCell(restore, "erasures_recorded_until")));
+    }
     return text;
   }
   if (!HasValue(operation, "backup") || !HasValue(operation["backup"], "events")) return "";

@@ -91,8 +91,11 @@ void AddBackupCommands(CommandSet& commands) {
   auto& backup_options = commands.CreateOptions<BackupOrRestoreOptions>();
   CLI::App& backup = AddOperationCommand(commands, backup_options, "backup",
                                          "Back up every event, or manage a backup directory");
-  backup.add_flag("--verify-all", backup_options.should_verify_all,
-                  "Read every reused part, and copy the damaged ones again");
+  // Bound to the optional itself, an absent flag would set it to false.
+  backup.add_flag_function(
+      "--verify-all,!--no-verify-all",
+      [&backup_options](int64_t count) { backup_options.should_verify_all = count >= 0; },
+      "Read every reused part (the default), or each only once in 30 days");
   backup.require_subcommand(0, 1);
   // CLI11 would also require the directory of the subcommands' parent.
   backup.callback([&backup] {

@@ -2,7 +2,9 @@
 
 #include "coordinator/backup/backup_status.h"
 #include "coordinator/operations/scheduler.h"
+#include "manifest/backup_features.h"
 #include "manifest/restore_counts.h"
+#include "manifest/verification_schedule.h"
 #include "runtime/task_group.h"
 
 namespace waybill {
@@ -124,7 +126,11 @@ proto::BackupTaskRequest BackupRun::MakeRequest(proto::BackupTaskKind kind) cons
   request.set_is_expiry_held(true);
   request.set_allows_other_tzdata(spec_.allows_other_tzdata());
   request.set_tie_order(spec_.tie_order());
-  request.set_should_verify_all(spec_.should_verify_all());
+  if (IsBackup() && client_.MakeView().GetTopology().HasFeature(kVerificationScheduleFeature)) {
+    request.set_should_verify_all(!spec_.allows_sampling());
+    request.set_allows_sampling(spec_.allows_sampling());
+    request.set_accepts_source_directory(true);
+  }
   if (spec_.has_filter()) *request.mutable_filter() = spec_.filter();
   return request;
 }
@@ -134,16 +140,26 @@ Task<> BackupRun::StoreResult(Task<Status> task) { result_ = co_await task; }
 Task<Status> BackupRun::RunBackup() {
   if (progress_.phase() == proto::BACKUP_PHASE_CHECKING) {
     const auto begin_request = MakeRequest(proto::BACKUP_TASK_KIND_BEGIN_BACKUP);
-    CO_RETURN_IF_ERROR((co_await client_.RunOnAnyNode(begin_request, last_error_)).status());
-    CO_RETURN_IF_ERROR(co_await client_.RunOnAllNodes(
-        MakeRequest(proto::BACKUP_TASK_KIND_CHECK_LOCK), kCheckTimeout));
+    CO_ASSIGN_OR_RETURN(const auto response,
+                        co_await client_.RunOnAnyNode(begin_request, last_error_));
+    if (response.has_source()) {
+      *progress_.mutable_source() = response.source();
+    } else {
+      CO_RETURN_IF_ERROR(co_await client_.RunOnAllNodes(
+          MakeRequest(proto::BACKUP_TASK_KIND_CHECK_LOCK), kCheckTimeout));
+    }
     progress_.set_phase(proto::BACKUP_PHASE_COPYING);
   }
   // A successor must know that nodes may have tasks.
   while (logged_phase_ == proto::BACKUP_PHASE_CHECKING) co_await phase_logged_.Wait();
   CO_RETURN_IF_ERROR(
       co_await ranges_.RunTasks(MakeRequest(proto::BACKUP_TASK_KIND_COPY_RANGE), last_error_));
-  co_return co_await CommitBackup();
+  if (!progress_.has_source()) co_return co_await CommitBackup();
+  co_return MakeError(StatusCode::kFailedPrecondition,
+                      "this cluster's erasures are now recorded in {0}, but no backup was made: "
+                      "{0} holds the backups of cluster {1:016x}, from which this one was "
+                      "restored; back up to another directory",
+                      spec_.directory(), progress_.source().cluster_id());
 }
 
 // The log gets the ranges first, so that every coordinator commits the same ones, and none copies a
@@ -181,6 +197,7 @@ Task<Status> BackupRun::RunRestore() {
     CO_ASSIGN_OR_RETURN(const auto response, co_await FindBackup());
     progress_.set_name(response.name());
     *progress_.mutable_totals() = response.totals();
+    if (response.has_source()) *progress_.mutable_source() = response.source();
     CO_RETURN_IF_ERROR(co_await client_.RunOnAllNodes(
         MakeRequest(proto::BACKUP_TASK_KIND_CHECK_DESCRIPTOR), kCheckTimeout));
     progress_.set_phase(proto::BACKUP_PHASE_COPYING);
@@ -239,6 +256,9 @@ Task<Status> BackupRun::AbortTasks() {
   TaskGroup tasks;
   tasks.Spawn(ConfirmAbort(result));
   co_await tasks.WaitForAll(clock_, clock_.GetTime() + kCommitAbortTimeout);
+  if (result.ok() && !progress_.has_totals() && IsBucketLocation(spec_.directory())) {
+    co_return absl::UnavailableError("the bucket may still complete the descriptor's upload");
+  }
   co_return result;
 }
 

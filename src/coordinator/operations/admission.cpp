@@ -28,7 +28,7 @@ bool AreSpecsEqual(const proto::OperationSpec& left, const proto::OperationSpec&
          left.directory() == right.directory() && left.backup_name() == right.backup_name() &&
          left.allows_other_tzdata() == right.allows_other_tzdata() &&
          left.tie_order() == right.tie_order() &&
-         left.should_verify_all() == right.should_verify_all() &&
+         left.allows_sampling() == right.allows_sampling() &&
          left.filter().SerializeAsString() == right.filter().SerializeAsString() &&
          std::ranges::is_permutation(left.shard_ids(), right.shard_ids());
 }

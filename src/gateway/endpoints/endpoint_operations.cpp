@@ -134,7 +134,12 @@ StatusOr<proto::SubmitOperationRequest> ReadSubmitRequest(EndpointCall& call) {
       return absl::InvalidArgumentError(R"(only backup takes "verify_all")");
     }
     RETURN_IF_ERROR(CheckFeature(call, kVerificationScheduleFeature));
-    spec.set_should_verify_all(true);
+  }
+  if (spec.kind() == proto::OPERATION_KIND_BACKUP &&
+      CheckFeature(call, kVerificationScheduleFeature).ok()) {
+    const bool allows_sampling = !should_verify_all && parameters.FindValue("verify_all") != nullptr;
+    spec.set_should_verify_all(!allows_sampling);
+    spec.set_allows_sampling(allows_sampling);
   }
   ASSIGN_OR_RETURN(const size_t is_dry_run, parameters.GetChoice("dry_run", {"false", "true"}));
   request.set_is_dry_run(is_dry_run == 1);

@@ -70,6 +70,9 @@ void AddBackupMembers(const proto::OperationStatus& status, Json& result) {
     if (counts.uncertain_count() > 0) details["uncertain_duplicates"] = counts.uncertain_count();
     details["expired"] = counts.expired_count();
     if (operation.backup().has_incomplete_counts()) details["has_uncounted_events"] = true;
+    if (const int64_t time_us = operation.backup().source().erasure_record_time_us(); time_us != 0) {
+      details["erasures_recorded_until"] = FormatTimestamp(time_us);
+    }
     const proto::RestoreFilter& filter = operation.spec().filter();
     if (filter.has_from_us()) details["from"] = FormatTimestamp(filter.from_us());
     if (filter.has_to_us()) details["to"] = FormatTimestamp(filter.to_us());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "manifest/lookup_slices.h"
+#include "replica/write/conditional_erasures.h"
 #include "replica/write/erased_row_check.h"
 
 namespace waybill {
@@ -37,6 +38,9 @@ DuplicateChecker::DuplicateChecker(NodeContext& context, ShardState& state, Peer
 Task<Status> DuplicateChecker::CheckBatch(std::shared_ptr<RowBatch> batch,
                                           LogIndex& checked_version, bool is_live,
                                           TimePoint deadline) {
+  if (batch->erasure_check_version) {
+    CO_RETURN_IF_ERROR(co_await DropCoveringErasures(context_, state_, *batch));
+  }
   CheckGroup& group = groups_[is_live];
   AdmissionQueue::Ticket ticket;
   while (true) {
@@ -190,6 +194,7 @@ Status DuplicateChecker::CheckWriterRole() {
 }
 
 bool DuplicateChecker::RecheckBatch(RowBatch& batch, LogIndex& checked_version) {
+  if (batch.erasure_check_version && !TryDropCoveringErasures(state_, batch)) return false;
   if (checked_version < state_.GetManifest().GetHeadVersion()) {
     if (!DropErasedRows(state_, batch).ok()) return false;
     const auto candidates = batch.SelectCandidates(state_.GetIndex(), checked_version);

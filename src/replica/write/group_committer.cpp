@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "common/log.h"
+#include "replica/write/conditional_erasures.h"
 #include "runtime/backoff.h"
 
 namespace waybill {
@@ -182,6 +183,18 @@ Task<Status> GroupCommitter::PrepareToCommit() {
 GroupCommitter::SubmissionQueue GroupCommitter::TakeGroup() {
   SubmissionQueue group;
   size_t byte_count = 0;
+  const auto is_conditional = [](const auto& submission) {
+    return submission->batch->erasure_check_version.has_value();
+  };
+  const bool has_conditional_batch = std::ranges::any_of(queue_, is_conditional) ||
+                                     std::ranges::any_of(in_flight_, is_conditional);
+  const auto has_erasure_conflict = [&](const RowBatch& batch) {
+    const auto conflicts = [&](const auto& other) {
+      return HasErasureConflict(batch, *other->batch);
+    };
+    return has_conditional_batch &&
+           (std::ranges::any_of(in_flight_, conflicts) || std::ranges::any_of(group, conflicts));
+  };
   for (std::shared_ptr<Submission>& submission : std::exchange(queue_, {})) {
     if (submission->result.IsReady()) continue;
     RowBatch& batch = *submission->batch;
@@ -190,7 +203,7 @@ GroupCommitter::SubmissionQueue GroupCommitter::TakeGroup() {
       submission->result.SetValue(MakeWouldBlockError());
     } else if (batch.GetRows().empty()) {
       submission->result.SetValue(InsertedCounts(batch.GetSegments().size()));
-    } else if (!has_room || chain_.ContainsAnyRow(batch)) {
+    } else if (!has_room || chain_.ContainsAnyRow(batch) || has_erasure_conflict(batch)) {
       queue_.push_back(std::move(submission));
     } else {
       byte_count += batch.GetByteCount();

@@ -250,7 +250,9 @@ StatusOr<GroupPart> BuildGroupPart(const PartIdentity& identity,
   for (size_t index = 0; index < keys.size(); ++index) {
     const SortKey& key = keys[index];
     rows.push_back(key.row);
-    const std::optional<uint64_t> version = batches[key.batch_index]->FindOrderVersion(key.row);
+    std::optional<uint64_t> version = batches[key.batch_index]->FindOrderVersion(key.row);
+    // A mirror or a restore has no stamp for an erasure, whose age delays its expiry.
+    if (version == kFirstClockOrder && IsErasureRow(key.row)) version.reset();
     order_versions.push_back(version.value_or(first_version));
     ++group.inserted_counts[first_count_indexes[key.batch_index] +
                             batches[key.batch_index]->FindSegmentIndex(key.row)];

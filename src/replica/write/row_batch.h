@@ -68,6 +68,12 @@ class RowBatch {
   // part is memory-backed.
   bool HasRowIn(const Part& part) const;
 
+  // Set if the rows are erasures that must cover no event: the manifest version through which that
+  // is known. See conditional_erasures.h.
+  std::optional<LogIndex> erasure_check_version;
+  // A lost part has erasures, against which the rows were not checked.
+  bool may_have_erased_rows = false;
+
  private:
   Status DivideRows();
   bool HasRowWithin(const ManifestEntry& entry) const;

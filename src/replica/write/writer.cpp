@@ -172,6 +172,9 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
       is_small ? parse()
                : co_await RunOnWorker(context_.runtime.workers, Lane::kCompute, std::move(parse)));
 
+  if (request.has_erasure_check_version()) {
+    batch->erasure_check_version = request.erasure_check_version();
+  }
   CO_RETURN_IF_ERROR(CheckCutoff(*batch));
   if (!request.segments().empty()) CO_RETURN_IF_ERROR(CheckNoRowInLostPart(state_, *batch));
   const size_t segment_count = batch->GetSegments().size();
@@ -219,8 +222,11 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
 
   proto::WriteResponse response;
   for (size_t index = 0; index < segment_count; ++index) {
-    FillCounts(batch->GetSegments()[index], (*inserted_counts)[index], receipts[index],
-               request.segments().empty() ? response : *response.add_segments());
+    proto::WriteResponse& counts = request.segments().empty() ? response : *response.add_segments();
+    FillCounts(batch->GetSegments()[index], (*inserted_counts)[index], receipts[index], counts);
+    // A salvage, which reinserts the lost part itself, needs to know which rows were stored.
+    counts.set_may_have_inserted_erased_rows(batch->may_have_erased_rows &&
+                                             request.order_versions().empty());
   }
   if (const proto::Shard* const shard = context_.topology->FindShard(state_.GetShardId());
       shard != nullptr && request.segments().empty() && response.inserted_count() == 0) {

@@ -42,6 +42,13 @@ void WriteResult::AddResponse(const proto::WriteResponse& response, const Attemp
   duplicate_count += response.duplicate_count();
   erased_count += response.erased_count();
   if (MayHaveLostReceipt(response, history)) uncertain_count += response.duplicate_count();
+  if (response.may_have_inserted_erased_rows()) {
+    // An erased row counts as a duplicate.
+    inserted_count -= response.inserted_count();
+    repeated_count = std::min(repeated_count, inserted_count);
+    duplicate_count += response.inserted_count();
+    uncertain_count += response.inserted_count();
+  }
   has_client_writes |= response.has_client_writes();
   AddToken(response.version(), response.history_id(), *this);
 }

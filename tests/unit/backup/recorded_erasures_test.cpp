@@ -1,0 +1,72 @@
+#include "backup/recorded_erasures.h"
+
+#include "backup/backup_deletion.h"
+#include "backup/backup_locks.h"
+#include "storage/file_operations.h"
+#include "unit/backup/backup_fixture.h"
+
+namespace waybill {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class RecordedErasuresTest : public BackupFixture {
+ protected:
+  // The first backup precedes the erasure, and the second lists its record.
+  RecordedErasuresTest() {
+    WriteBackup(kFirstName, {});
+    AppendErasureRow({.shipment_id = "S1", .time_range = {.last = 5}}, erasure_row_);
+    EXPECT_EQ(RecordForeignErasures(directory_, kSecondName, erasure_row_, 1, 7), OkStatus());
+    file_name_ = ListErasureRecords(directory_).value().at(0);
+    path_ = directory_.GetPath(BackupDirectory::kErasuresName, file_name_);
+    WriteListingBackup(kSecondName, /*is_lost=*/false);
+  }
+
+  void WriteListingBackup(const std::string& name, bool is_lost) {
+    ASSERT_EQ(BeginBackup(directory_, name), OkStatus());
+    proto::BackupDescriptor descriptor = WriteManifests(name, {});
+    descriptor.mutable_erasure_records()->add_names(file_name_);
+    if (is_lost) descriptor.mutable_erasure_records()->add_lost_names(file_name_);
+    ASSERT_EQ(PublishBackup(name, descriptor), OkStatus());
+    ASSERT_EQ(EndBackup(directory_, name), OkStatus());
+  }
+
+  StatusOr<std::string> LoadRows(const std::string& name) {
+    return LoadErasures(directory_, name, directory_.ReadDescriptor(name).value(), {});
+  }
+
+  std::string erasure_row_;
+  std::string file_name_;
+  std::string path_;
+};
+
+TEST_F(RecordedErasuresTest, MissingRecordFailsEveryBackupUntilItsLossIsAccepted) {
+  EXPECT_EQ(LoadRows(kFirstName), StatusOr<std::string>(erasure_row_));
+  ASSERT_EQ(disk_.RemoveFile(path_), OkStatus());
+  for (const char* name : {kFirstName, kSecondName}) {
+    EXPECT_THAT(LoadRows(name).status(), IsError(StatusCode::kDataLoss, file_name_));
+    EXPECT_THAT(ListErrors(name), ElementsAre(IsError(StatusCode::kDataLoss, file_name_)));
+  }
+  ASSERT_EQ(WriteAndSyncFile(disk_, path_ + ".lost", ""), OkStatus());
+  EXPECT_EQ(LoadRows(kFirstName), StatusOr<std::string>(""));
+  EXPECT_THAT(ListErrors(kFirstName), IsEmpty());
+}
+
+TEST_F(RecordedErasuresTest, ListOutlivesALaterBackupWithoutOne) {
+  WriteBackup(kThirdName, {});
+  ASSERT_EQ(disk_.RemoveFile(path_), OkStatus());
+  EXPECT_THAT(LoadRows(kFirstName).status(), IsError(StatusCode::kDataLoss, file_name_));
+}
+
+TEST_F(RecordedErasuresTest, OnlyBackupsFromAfterTheDamageNeedNoRecord) {
+  ASSERT_EQ(WriteAndSyncFile(disk_, path_, "damaged"), OkStatus());
+  EXPECT_EQ(HasIntactErasureRecord(directory_, file_name_), StatusOr<bool>(false));
+  WriteListingBackup(kThirdName, /*is_lost=*/true);
+  ASSERT_EQ(DeleteBackups(directory_, {.names = {kSecondName}, .nonce = 9}).status(), OkStatus());
+  EXPECT_THAT(ListErrors(kThirdName), IsEmpty());
+  EXPECT_THAT(LoadRows(kFirstName).status(), IsError(StatusCode::kDataLoss, file_name_));
+}
+
+}  // namespace
+}  // namespace waybill
