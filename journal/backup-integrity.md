@@ -54,6 +54,11 @@ Release 4 gives that up: a replica's 2.3 TB take 96 minutes to read at the highe
 A successful backup can now have a part that was damaged up to 30 days earlier. A missing or truncated file is
 still found at once, and a shard of up to 16 MiB is read whole.
 
+Release 4.1 takes that back as the default. A tester flipped one bit in each reused part, and the next backup was `done`.
+After a split the cluster no longer had those parts, so no later backup repaired them, and the restore lacked 45 of 50,000
+events. The schedule remains as `--no-verify-all`. It has its own field, `allows_sampling`, and the coordinator sets release
+4.0's `should_verify_all` too, so a new coordinator or a new node is each enough for a full read.
+
 ## Restoring a damaged backup
 
 After the first bad block the reader switches to the quarantine's salvager, and skips the rows that it has

@@ -55,6 +55,16 @@ void RemoveErasedRows(const PartErasures& erasures, ColumnBatch& batch, RowSelec
            [&](uint16_t row_index) { return !std::ranges::binary_search(erased_rows, row_index); });
 }
 
+Status VisitErasedEvents(const VisiblePart& part, absl::FunctionRef<void(RowView)> visitor) {
+  const ScanRanges ranges{.hash_range = part.visible_range,
+                          .time_range = {.last = kLastEventTime},
+                          .erasures = part.erasures,
+                          .selects_affected_rows = true};
+  return VisitRows(*part.part, ranges, [&](const StampedRow& row) {
+    if (part.erasures.CoversRow(row)) visitor(row);
+  });
+}
+
 StatusOr<ErasedRows> SummarizeErasedRows(const VisiblePart& part, int64_t cutoff_us) {
   ErasedRows erased;
   if (!part.erasures) return erased;

@@ -50,4 +50,7 @@ struct ErasedRows {
 // reads only the blocks that an erasure overlaps.
 StatusOr<ErasedRows> SummarizeErasedRows(const VisiblePart& part, int64_t cutoff_us);
 
+// Visits the visible events that part.erasures, which must have a set, covers. Blocks.
+Status VisitErasedEvents(const VisiblePart& part, absl::FunctionRef<void(RowView)> visitor);
+
 }  // namespace waybill

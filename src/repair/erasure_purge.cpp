@@ -1,7 +1,10 @@
 #include "repair/erasure_purge.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
+#include "manifest/pending_parts.h"
 #include "repair/quarantine_erasure.h"
 #include "router/erasure_methods.h"
 
@@ -48,6 +51,14 @@ void QuarantineRecoveredParts(const NodeContext& context, std::span<const PartId
   }
 }
 
+// Unlike ShardState::GetErasures, it also fails while a pending part has some.
+StatusOr<std::shared_ptr<const ErasureSet>> GetAllErasures(const ShardState& state,
+                                                           HashRange hash_range) {
+  RETURN_IF_ERROR(
+      CheckNoPendingPart(state.GetManifest(), hash_range, {kErasureTime, kErasureTime}));
+  return state.GetErasures(hash_range);
+}
+
 Task<Status> MakeReadyTask(Status status) { co_return status; }
 
 Status MakeWaitError(size_t count, std::string_view activity) {
@@ -72,7 +83,7 @@ Task<StatusOr<proto::FindErasedRowsResponse>> ErasurePurgeService::HandleFindEra
   proto::ReadOptions options;
   options.set_consistency(proto::CONSISTENCY_STRONG);
   CO_RETURN_IF_ERROR(co_await replica->WaitUntilFresh(options));
-  CO_ASSIGN_OR_RETURN(const auto erasures, replica->GetState().GetErasures(hash_range));
+  CO_ASSIGN_OR_RETURN(const auto erasures, GetAllErasures(replica->GetState(), hash_range));
   proto::FindErasedRowsResponse response;
   for (size_t index = 0; erasures != nullptr && index < rows.size(); ++index) {
     if (erasures->CoversRow(rows[index])) response.add_indexes(index);
@@ -108,7 +119,11 @@ Task<StatusOr<proto::PurgeErasedRowsResponse>> ErasurePurgeService::HandlePurge(
   job->request_time = now;
   co_await job->finished.WaitUntil(context_->runtime.clock, now + kMaxProgressDelay,
                                    [&job] { return job->progress.activity().empty(); });
-  co_return job->progress;
+  response = job->progress;
+  if (job->wait_time > context_->GetTime() - kMaxProgressDelay) {
+    response.set_stall_duration_ms((job->wait_time - job->progress_time) / 1ms);
+  }
+  co_return response;
 }
 
 Task<> ErasurePurgeService::RunJob(std::shared_ptr<Job> job) {
@@ -139,7 +154,13 @@ Task<> ErasurePurgeService::PurgeForPeers(const Job& job) {
 }
 
 Task<Status> ErasurePurgeService::RepeatStep(Job& job, std::function<Task<Status>()> step) {
-  for (Status status; !(status = co_await step()).ok();) {
+  for (Status status, previous_status; !(status = co_await step()).ok(); previous_status = status) {
+    // A step that takes long has done some work.
+    const TimePoint now = context_->GetTime();
+    if (status != previous_status || job.wait_time < now - kMaxProgressDelay) {
+      job.progress_time = now;
+    }
+    job.wait_time = now;
     job.progress.mutable_activity()->assign(GetMessage(status));
     if (job.request_time < context_->GetTime() - kJobLifetime) co_return status;
     co_await SleepFor(context_->runtime.clock, kPollInterval);
@@ -190,9 +211,10 @@ Task<Status> ErasurePurgeService::PurgeShard(ShardId shard_id, ErasureVersions& 
   const ShardState& state = replica->GetState();
   CO_RETURN_IF_ERROR(state.CheckServing());
   if (state.IsRestoring()) co_return replica->MakeRestoringError();
-  CO_ASSIGN_OR_RETURN(const auto erasures, state.GetErasures(state.GetHashRange()));
-  if (erasures == nullptr) co_return OkStatus();
-  const uint64_t version = versions.try_emplace(shard_id, erasures->GetVersion()).first->second;
+  CO_ASSIGN_OR_RETURN(const auto erasures, GetAllErasures(state, state.GetHashRange()));
+  // A shard without erasures may share a part with one that has some.
+  const uint64_t version =
+      versions.try_emplace(shard_id, erasures ? erasures->GetVersion() : 0).first->second;
   CO_ASSIGN_OR_RETURN(const size_t part_count,
                       co_await replica->GetMerger().PurgeErasedRows(version));
   co_return MakeWaitError(part_count, fmt::format("parts of shard {} wait for a merge", shard_id));
@@ -209,6 +231,11 @@ Task<Status> ErasurePurgeService::RemoveCopies(Job& job) {
 }
 
 Task<Status> ErasurePurgeService::PurgeQuarantine(Job& job) {
+  // Another job's replacement of an entry may have this job's rows, and be missing from its listing.
+  job.progress.set_activity("waiting for another purge of the quarantine");
+  while (is_purging_quarantine_) co_await SleepFor(context_->runtime.clock, kPollInterval);
+  is_purging_quarantine_ = true;
+  const absl::Cleanup release = [this] { is_purging_quarantine_ = false; };
   PartStore& store = context_->store;
   if (!co_await store.WaitForQuarantineMoves(context_->GetTime() + kMaxProgressDelay)) {
     co_return absl::UnavailableError("parts are being moved to the quarantine");

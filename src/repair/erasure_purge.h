@@ -28,6 +28,9 @@ class ErasurePurgeService {
     proto::PurgeErasedRowsResponse progress;
     Signal finished;
     TimePoint request_time;  // Of the last request for it.
+    // The end of the last step that has failed, and of the first of the equal failures before it.
+    TimePoint wait_time = TimePoint::min();
+    TimePoint progress_time;
   };
 
   Task<StatusOr<proto::PurgeErasedRowsResponse>> HandlePurge(proto::PurgeErasedRowsRequest request);
@@ -54,6 +57,7 @@ class ErasurePurgeService {
   Router& router_;
   NodeContext* context_ = nullptr;
   std::deque<std::shared_ptr<Job>> jobs_;  // Oldest first.
+  bool is_purging_quarantine_ = false;
   TaskScope tasks_;
 };
 

@@ -18,13 +18,14 @@ Status CheckNoRecovery(const ReplicaSet& replicas, const proto::ClusterStatusRes
       "`waybill recover` has finished");
 }
 
-// The shards of which no replica reports that it holds every live part.
+// The shards of which no replica reports that it holds every live part, and has no pending one.
 std::set<ShardId> ListIncompleteShards(const proto::ClusterStatusResponse& status) {
   std::set<ShardId> ids;
   for (const proto::Shard& shard : status.topology().shards()) ids.insert(shard.id());
   for (const proto::NodeStatus& node : status.nodes()) {
     for (const proto::ReplicaReport& report : node.reports()) {
-      if (node.is_up() && report.is_caught_up() && report.missing_part_count() == 0) {
+      if (node.is_up() && report.is_caught_up() && report.missing_part_count() == 0 &&
+          report.unavailable_parts().empty()) {
         ids.erase(report.shard_id());
       }
     }
@@ -49,6 +50,7 @@ Task<StatusOr<std::map<std::string, PartId>>> FindNeededParts(
     local_shard_ids.insert(shard->GetShardId());
     remote_shard_ids.erase(shard->GetShardId());
     missing_parts.insert(shard->GetIncompleteParts().begin(), shard->GetIncompleteParts().end());
+    for (const auto& [id, entry] : shard->GetManifest().GetPendingParts()) missing_parts.insert(id);
   }
   bool has_unknown_manifest = false;
   for (const ShardId shard_id : remote_shard_ids) {
@@ -57,6 +59,9 @@ Task<StatusOr<std::map<std::string, PartId>>> FindNeededParts(
     if (has_unknown_manifest) break;
     for (const proto::ListedPart& part : list->parts()) {
       if (part.is_missing()) missing_parts.insert(FromProto(part.entry().id()));
+    }
+    for (const proto::ManifestEntry& entry : list->pending_parts()) {
+      missing_parts.insert(FromProto(entry.id()));
     }
   }
   std::map<std::string, PartId> needed_parts;

@@ -1,4 +1,5 @@
 // The erasure of shipments, and the removal of erased bytes.
+#include <algorithm>
 #include <list>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -26,6 +27,10 @@ constexpr std::chrono::microseconds kClockTolerance = 1s;
 constexpr uint32_t kTimelinePageSize = 10'000;
 // Both calls of a purge request stay below the default attempt timeout of the command line.
 constexpr Duration kPurgeCallTimeout = 4s;
+// A purge fails once every unfinished node has waited this long without progress. With an absent
+// node it fails in any case, and the others may be waiting for that node.
+constexpr Duration kStallTimeout = 5min;
+constexpr Duration kStallTimeoutWithAbsentNode = 20s;
 constexpr LogMessage kErasureMessage("erasing a shipment", /*is_audit=*/true);
 
 // Reads "from" and "to". The default of "to" is the cluster's time.
@@ -111,19 +116,22 @@ Task<> PollPurgeJob(Router& router, const proto::PurgeErasedRowsRequest& request
       co_await router.CallNode(kPurgeErasedRowsMethod, reply.first, request, kPurgeCallTimeout);
 }
 
-// Returns the members of the response of PurgeErasedEvents, apart from "job".
+// Returns the members of the response of PurgeErasedEvents, apart from "job". A stalled job is
+// finished, and among the failures.
 Task<Json> PollPurgeJobs(EndpointCall& call, const proto::PurgeErasedRowsRequest& request) {
   const SharedTopology topology = call.router.GetTopology();
   std::list<PurgeReply> replies;
   TaskGroup tasks;
   for (const proto::Process& node : topology->GetMessage().processes()) {
-    if (node.role() != proto::ROLE_NODE || node.incarnation() == 0) continue;
+    // A node that has missed a recovery has no incarnation, but keeps its address and its data.
+    if (node.role() != proto::ROLE_NODE || node.rpc_address().empty()) continue;
     tasks.Spawn(PollPurgeJob(call.router, request,
                              replies.emplace_back(node, proto::PurgeErasedRowsResponse())));
   }
   co_await tasks.WaitForAll();
   Json report = {
       {"pending", Json::array()}, {"failures", Json::array()}, {"absent_nodes", Json::array()}};
+  uint64_t stall_duration_ms = UINT64_MAX;
   for (const auto& [node, response] : replies) {
     const auto add_item = [&](const char* list, std::string_view detail) {
       report[list].push_back({{"node", node.name()}, {"detail", detail}});
@@ -132,8 +140,20 @@ Task<Json> PollPurgeJobs(EndpointCall& call, const proto::PurgeErasedRowsRequest
       add_item("absent_nodes", GetMessage(response.status()));
       continue;
     }
-    if (!response->activity().empty()) add_item("pending", response->activity());
+    if (!response->activity().empty()) {
+      add_item("pending", response->activity());
+      stall_duration_ms = std::min(stall_duration_ms, response->stall_duration_ms());
+    }
     for (const std::string& failure : response->failures()) add_item("failures", failure);
+  }
+  const Duration timeout =
+      report["absent_nodes"].empty() ? kStallTimeout : kStallTimeoutWithAbsentNode;
+  if (stall_duration_ms >= uint64_t(timeout / 1ms)) {
+    for (Json& item : std::exchange(report["pending"], Json::array())) {
+      item["detail"] = fmt::format("no progress for {} s: {}", stall_duration_ms / 1000,
+                                   item["detail"].get<std::string>());
+      report["failures"].push_back(std::move(item));
+    }
   }
   report["finished"] = report["pending"].empty();
   co_return report;
@@ -187,7 +207,7 @@ EndpointResult PurgeErasedEvents(EndpointCall& call) {
   proto::PurgeErasedRowsRequest request;
   request.set_job_id(job_id);
   Json report = co_await PollPurgeJobs(call, request);
-  if (report["finished"]) {
+  if (report["finished"] && report["failures"].empty()) {
     const Json absent_nodes = report["absent_nodes"];
     request.set_should_remove_copies(true);
     report = co_await PollPurgeJobs(call, request);

@@ -269,6 +269,7 @@ Task<Status> Merger::RunMerge(MergeClass merge_class, PartIndex::PartList inputs
 
 Task<Status> Merger::WriteOutputs(const RunningMerge& running, std::vector<VisiblePart> inputs,
                                   Merge& merge) {
+  CO_RETURN_IF_ERROR(co_await KeepRecentErasures(inputs, merge.cutoff_us));
   const MergePolicy& policy = context_.options.merge;
   // Insert merges run every second, and a file for each late day would multiply their syncs.
   MergeOptions options{.cluster_id = context_.topology->GetClusterId(),

@@ -118,6 +118,9 @@ class Merger {
   Task<Status> RewritePart(PartId id);
   // Null if the part is not live. Fails if it is missing.
   StatusOr<const LivePart*> FindStoredPart(PartId id) const;
+  // Lowers cutoff_us, and that of each part's erasures, until no erasure of parts expires that has
+  // committed within kErasureExpiryDelayUs. Backups, mirrors and feed consumers need that time.
+  Task<Status> KeepRecentErasures(std::span<VisiblePart> parts, int64_t& cutoff_us);
   Task<> RunPacedPurges();
   Task<StatusOr<size_t>> PurgeParts(uint64_t erasure_version, bool is_paced);
   Task<Status> PurgePart(PartId id, uint64_t erasure_version, bool is_paced);

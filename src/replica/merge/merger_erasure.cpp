@@ -3,6 +3,8 @@
 
 #include "common/log.h"
 #include "part/erased_rows.h"
+#include "part/part_merger.h"
+#include "part/row_order.h"
 #include "replica/merge/merger.h"
 
 namespace waybill {
@@ -11,7 +13,53 @@ namespace {
 // A paced purge pauses for this multiple of the time that each part has taken.
 constexpr int kPauseFactor = 9;
 
+// The highest cutoff, up to cutoff_us, with which no erasure of parts expires that has an order
+// version from min_order_version on. Blocks.
+StatusOr<int64_t> ComputeErasureCutoff(std::span<const VisiblePart> parts, int64_t cutoff_us,
+                                       uint64_t min_order_version, PartId& failed_part) {
+  const auto visit_row = [&](const StampedRow& row) {
+    const std::optional<Erasure> erasure = ParseErasureRow(row);
+    if (erasure && !IsLowerOrder(row.stamp.order_version, min_order_version) &&
+        IsErasureExpired(erasure->time_range.last, cutoff_us)) {
+      cutoff_us = erasure->time_range.last + kErasureExpiryDelayUs;
+    }
+    return true;
+  };
+  for (const VisiblePart& part : parts) {
+    RETURN_IF_ERROR(ScanParts({&part, 1}, {}, std::nullopt, visit_row, failed_part));
+  }
+  return cutoff_us;
+}
+
 }  // namespace
+
+// Only the cutoff can express this to a holder of release 4.0, which recomputes the dropped rows.
+// The erasures get an output of their own, so a later merge removes the expired events.
+Task<Status> Merger::KeepRecentErasures(std::span<VisiblePart> parts, int64_t& cutoff_us) {
+  std::vector<VisiblePart> erasure_parts;
+  for (const auto& [part, visible_range, erasures] : parts) {
+    if (erasures.set != nullptr && HasErasureRows(part->GetInfo()) &&
+        IsErasureExpired(erasures.set->GetMinLastTime(), erasures.cutoff_us)) {
+      erasure_parts.push_back({part, visible_range});
+    }
+  }
+  if (erasure_parts.empty()) co_return OkStatus();
+  const int64_t now_us = session_.HasClockConflict() ? 0 : session_.GetClusterTimeUs();
+  auto compute_cutoff = [erasure_parts = std::move(erasure_parts), cutoff_us,
+                         min_order_version = ComputeClockOrder(now_us - kErasureExpiryDelayUs)] {
+    PartId failed_part;
+    auto result = ComputeErasureCutoff(erasure_parts, cutoff_us, min_order_version, failed_part);
+    return std::pair(std::move(result), failed_part);
+  };
+  auto [result, failed_part] =
+      co_await RunOnWorker(context_.runtime.workers, Lane::kMerge, std::move(compute_cutoff));
+  if (!result.ok()) reconciler_.ReportReadError(failed_part, result.status());
+  CO_ASSIGN_OR_RETURN(cutoff_us, std::move(result));
+  for (VisiblePart& part : parts) {
+    part.erasures.cutoff_us = std::min(part.erasures.cutoff_us, cutoff_us);
+  }
+  co_return OkStatus();
+}
 
 Task<> Merger::RunPacedPurges() {
   while (true) {
@@ -37,7 +85,10 @@ Task<StatusOr<size_t>> Merger::PurgeParts(uint64_t erasure_version, bool is_pace
     for (const auto& [id, entry] : state_.GetManifest().GetEntries()) {
       const auto found = purge_states_.find(id);
       const uint64_t clean_version = found == purge_states_.end() ? 0 : found->second.clean_version;
-      if (std::max(entry.erasure_version, clean_version) < erasure_version) ids.push_back(id);
+      if (std::max(entry.erasure_version, clean_version) < erasure_version ||
+          (!is_paced && !entry.IsWhollyVisible())) {
+        ids.push_back(id);
+      }
     }
     return ids;
   };
@@ -73,11 +124,12 @@ Task<Status> Merger::PurgePart(PartId id, uint64_t erasure_version, bool is_pace
     VisiblePart visible = part->Pin();
     const uint64_t clean_version =
         std::max(part->entry.erasure_version, purge_states_[id].clean_version);
-    visible.erasures = {
-        erasures, {clean_version + 1, erasure_version}, is_paced ? state_.GetCutoff() : kNoCutoff};
+    int64_t cutoff_us = is_paced ? state_.GetCutoff() : kNoCutoff;
+    visible.erasures = {erasures, {clean_version + 1, erasure_version}, cutoff_us};
+    CO_RETURN_IF_ERROR(co_await KeepRecentErasures({&visible, 1}, cutoff_us));
     StatusOr<ErasedRows> erased = ErasedRows();
     if (visible.erasures &&
-        visible.erasures.MayCover(visible.visible_range, part->entry.part.time_range)) {
+        visible.erasures.MayCover(visible.visible_range, visible.part->GetInfo().time_range)) {
       erased = co_await RunOnWorker(
           context_.runtime.workers, Lane::kBackground,
           [visible = std::move(visible)] { return SummarizeErasedRows(visible, kNoCutoff); });

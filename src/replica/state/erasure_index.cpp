@@ -18,6 +18,7 @@ void ErasureIndex::InheritRuns(const ErasureIndex& predecessor) {
   for (const auto& [id, part] : predecessor.parts_) {
     if (part.run) retired_runs_.emplace(id, part.run);
   }
+  lost_runs_.insert(predecessor.lost_runs_.begin(), predecessor.lost_runs_.end());
   has_changed_ |= !retired_runs_.empty();
 }
 
@@ -31,6 +32,7 @@ void ErasureIndex::AddPart(const LivePart& part) {
 void ErasureIndex::RemovePart(PartId id) {
   auto removed = parts_.extract(id);
   if (!removed) return;
+  if (removed.mapped().run && !removed.mapped().part->stored) lost_runs_[id] = removed.mapped().run;
   if (removed.mapped().run) retired_runs_.emplace(id, std::move(removed.mapped().run));
   std::erase(missing_parts_, removed.mapped().part);
   has_changed_ = true;
@@ -97,6 +99,14 @@ const LivePart* ErasureIndex::FindMissingPart(HashRange hash_range) const {
     if (part->entry.visible_range.Overlaps(hash_range)) return part;
   }
   return nullptr;
+}
+
+std::shared_ptr<const ErasureSet> ErasureIndex::MakeLostSet(const std::set<PartId>& ids) const {
+  std::vector<std::shared_ptr<const ErasureRun>> runs;
+  for (const auto& [id, run] : lost_runs_) {
+    if (ids.contains(id)) runs.push_back(run);
+  }
+  return runs.empty() ? nullptr : std::make_shared<const ErasureSet>(std::move(runs));
 }
 
 }  // namespace waybill

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "replica/state/live_part.h"
@@ -35,6 +36,8 @@ class ErasureIndex {
   const std::shared_ptr<const ErasureSet>& GetSet() const { return set_; }
   // Returns a part with erasures within hash_range that GetSet lacks, or null.
   const LivePart* FindMissingPart(HashRange hash_range) const;
+  // The erasures of those of ids that were loaded, and then lost and removed. Null without any.
+  std::shared_ptr<const ErasureSet> MakeLostSet(const std::set<PartId>& ids) const;
 
  private:
   struct PartRun {
@@ -47,6 +50,8 @@ class ErasureIndex {
   std::map<PartId, PartRun> parts_;
   // The runs of removed parts. They stand in for a merge output until it is loaded.
   std::map<PartId, std::shared_ptr<const ErasureRun>> retired_runs_;
+  // The runs of the parts that were missing at their removal, as after an accepted loss.
+  std::map<PartId, std::shared_ptr<const ErasureRun>> lost_runs_;
   // The unloaded parts with an insert after complete_version_.
   std::vector<const LivePart*> missing_parts_;
   LogIndex complete_version_ = 0;  // set_ has every erasure of this manifest version.

@@ -1,0 +1,178 @@
+"""An erasure is dropped, omitted or taken as absent only on evidence."""
+
+import itertools
+import json
+
+import pytest
+
+from harness.backups import get_failure, list_backup_names
+from harness.cluster import reserve_cluster
+from harness.disk_faults import describe_directory, truncate_file
+from harness.erasure import erase_shipments, make_secret_events, retract_events
+from harness.etcd import erase_etcd
+from harness.events import TIME_FORMAT, make_batch
+from harness.operations import run_operation
+from harness.releases import get_previous_binary
+from harness.retention import DAY, get_current_time, make_aged_events, save_merged_events
+from harness.single_shard import NODE_NAMES, list_entries, merge_insert_parts
+from harness.upgrades import (
+    finalize_upgrade,
+    replace_binary,
+    restart_processes,
+    start_previous_release,
+)
+from harness.waiting import wait_until
+from test_last_copies import lose_parts, wait_for_lost_part
+from test_salvage import save_damaged_part
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    new_cluster.bring_up("--shards", 1)
+    return new_cluster
+
+
+@pytest.fixture
+def target(tmp_path):
+    with reserve_cluster(tmp_path / "target") as target:
+        yield target
+
+
+def test_erasure_of_expired_times_reaches_the_feed_and_the_backups(cluster, target, tmp_path):
+    api, directory = cluster.get_api(), tmp_path / "backups"
+    erased_event, mirrored_event, kept_event = events = make_aged_events(3, 60 * DAY)
+    api.save_events(events)
+    name = run_operation(cluster, "backup", directory)["backup"]["name"]
+    cluster.run_command("retention", "set", "30d", "--yes")
+    to_time = (get_current_time() - 45 * DAY).strftime(TIME_FORMAT)
+    erase_shipments(api, [erased_event["shipment_id"]], to=to_time)
+    change = {"type": "erase", "shipment_id": mirrored_event["shipment_id"], "to": to_time}
+    api.run_query("/v1/changes", {"changes": [change]}).parse_json()
+    merge_insert_parts(cluster, lambda: make_aged_events(1, DAY))
+
+    changes = api.get_response("/v1/changes", start="oldest").parse_json()["changes"]
+    assert [change["type"] for change in changes].count("erase") == 2
+    run_operation(cluster, "backup", directory)
+    target.bring_up("--shards", 1)
+    run_operation(target, "restore", directory, name)
+    assert [event["shipment_id"] for event in target.get_api().export_events()] == [
+        kept_event["shipment_id"]
+    ]
+
+
+def test_only_a_restored_cluster_records_erasures_in_another_directory(cluster, target, tmp_path):
+    directory = tmp_path / "backups"
+    erased_events, kept_events = make_secret_events(2), make_secret_events(2)
+    cluster.get_api().save_events(erased_events + kept_events)
+    name = run_operation(cluster, "backup", directory)["backup"]["name"]
+    target.bring_up("--shards", 2)
+    erase_shipments(target.get_api(), [erased_events[0]["shipment_id"]])
+    contents = describe_directory(directory)
+    assert "holds the backups of cluster" in get_failure(target, "backup", directory)
+    assert describe_directory(directory) == contents
+
+    result = target.run_command("restore", directory, "--wait")
+    assert "has recorded the erasures until 20" in result.stdout
+    target.run_command("local", "down")
+    target.bring_up()
+    assert "erasures are now recorded" in get_failure(target, "backup", directory)
+    assert list_backup_names(directory) == [name]
+    with reserve_cluster(tmp_path / "third") as third:
+        third.bring_up("--shards", 1)
+        run_operation(third, "restore", directory)
+        assert third.get_api().export_events() == kept_events
+
+
+def test_restore_beside_a_node_of_release_3_returns_no_erased_event(new_cluster, target, tmp_path):
+    source, directory = new_cluster, tmp_path / "backups"
+    start_previous_release(source, "--shards", 1)
+    events = make_secret_events(2)
+    source.get_api().save_events(events)
+    name = run_operation(source, "backup", directory)["backup"]["name"]
+    replace_binary(source)
+    finalize_upgrade(source)
+    erase_shipments(source.get_api(), [events[0]["shipment_id"]])
+    run_operation(source, "backup", directory)
+    start_previous_release(target, "--shards", 1)
+    replace_binary(target)
+    # A restore prefers the last replica.
+    restart_processes(target, get_previous_binary(), target.list_replica_nodes(0)[-1])
+    target.wait_until_healthy()
+    assert "finalize" in get_failure(target, "restore", directory, name)
+    assert target.get_api().export_events() == []
+
+
+def test_count_is_uncertain_while_a_part_with_erasures_is_lost(cluster):
+    events = make_secret_events(1)
+    retract_events(cluster.get_api(), events)
+    lose_parts(cluster, NODE_NAMES)
+    counts = cluster.get_api().save_events(events)
+    assert (counts["inserted"], counts["duplicates"], counts["uncertain_duplicates"]) == (0, 1, 1)
+    cluster.run_command("accept-loss", "--shard=1", "--yes")
+    wait_until(lambda: cluster.get_api().save_events(make_batch(1))["inserted"], "an exact count")
+
+
+def test_accept_loss_keeps_the_erasures_that_a_replica_has_loaded(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    api = cluster.get_api()
+    erased_events, kept_events = make_secret_events(3), make_secret_events(3)
+    # Its tier is higher than that of the erasures, so no merge applies them.
+    save_merged_events(cluster, erased_events + kept_events + make_batch(2000))
+    old_ids = {part["id"] for part in cluster.list_parts(0)}
+    erase_shipments(api, [erased_events[0]["shipment_id"]])
+    retract_events(api, kept_events[:1])
+    merge_insert_parts(cluster, lambda: make_batch(1))
+    lost_ids = {part["id"] for part in cluster.list_parts(0)} - old_ids
+    for name, part_id in itertools.product(NODE_NAMES, lost_ids):
+        path = cluster.get_data_directory(name) / f"parts/{part_id}.part"
+        wait_until(path.exists, f"a copy on {name}")
+        truncate_file(path, 0)
+    cluster.run_command("verify", expected_exit_code=1)
+    wait_for_lost_part(cluster)
+    report = cluster.run_json_command("accept-loss", "--shard=1", "--yes")
+    assert any(part.get("has_erasures") for part in report["parts"])
+    assert [event for event in api.export_events() if "description" in event] == kept_events[1:]
+
+
+def test_purge_names_a_node_that_has_missed_a_recovery(cluster):
+    events = make_secret_events(2)
+    cluster.get_api().save_events(events)
+    cluster.run_command("local", "stop", "node-2")
+    erase_etcd(cluster)
+    cluster.run_command("recover", "--allow-absent")
+    result = cluster.run_command("erase", events[0]["shipment_id"], "--wait", expected_exit_code=1)
+    assert "node-2" in result.stderr
+
+
+def test_purge_keeps_the_copies_of_a_pending_part(cluster):
+    save_damaged_part(cluster)
+    cluster.run_command("verify", expected_exit_code=1)
+    [part] = cluster.run_json_command("accept-loss", "--shard=1", "--dry-run")["parts"]
+    # The first request of the command removes the part, and only the later ones salvage it.
+    body = {"shard": 1, "parts": [part["id"]], "confirm": True}
+    cluster.get_api().run_query("/v1/parts/accept-loss", body).parse_json(200)
+    wait_until(
+        lambda: all(part["id"] not in json.dumps(cluster.list_parts(0, n)) for n in NODE_NAMES),
+        "the removal of the part",
+    )
+    entries = list_entries(cluster)
+    command = "quarantine", "purge", "--all", "--allow-data-loss"
+    cluster.run_command(*command, expected_exit_code=1)
+    assert list_entries(cluster) == entries
+
+
+@pytest.mark.soak
+def test_purge_fails_if_it_waits_for_absent_nodes(cluster):
+    events = make_secret_events(2)
+    save_merged_events(cluster, events)
+    erase_shipments(cluster.get_api(), [events[0]["shipment_id"]])
+    cluster.kill_processes("node-1", "node-2")
+
+    def poll_purge():
+        report = cluster.get_api().run_query("/v1/erasures/purge", {"job": "1" * 16}).parse_json()
+        return report["finished"] and report
+
+    report = wait_until(poll_purge, "the end of the purge")
+    assert [item["node"] for item in report["absent_nodes"]] == ["node-1", "node-2"]
+    assert "no progress" in report["failures"][0]["detail"]
