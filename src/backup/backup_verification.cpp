@@ -65,7 +65,8 @@ Task<StatusOr<BackupVerification>> VerifyBackup(
   }
   CO_RETURN_IF_ERROR(verifier.access_error);
   const std::vector<Status> errors = co_await RunOnWorker(
-      workers, Lane::kBackup, [directory, descriptor] { return VerifyRecordedErasures(directory, descriptor); });
+      workers, Lane::kBackup,
+      [directory, descriptor] { return VerifyRecordedErasures(directory, descriptor); });
   for (const Status& error : errors) verifier.AddResult(error);
   CO_RETURN_IF_ERROR(verifier.access_error);
   co_return std::move(verifier.result);

@@ -81,11 +81,10 @@ Status CheckErasureFeature(const BackupTaskContext& context) {
 Task<Status> CheckErasureSupport(const BackupTaskContext& context) {
   const Status status = CheckErasureFeature(context);
   if (status.ok()) co_return status;
-  CO_ASSIGN_OR_RETURN(
-      const std::vector<std::string> names,
-      co_await context.worker.RunJob([directory = context.directory] {
-        return ListErasureRecords(directory);
-      }));
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                      co_await context.worker.RunJob([directory = context.directory] {
+                        return ListErasureRecords(directory);
+                      }));
   co_return names.empty() ? OkStatus() : status;
 }
 

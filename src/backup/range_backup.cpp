@@ -399,8 +399,9 @@ Task<Status> RecordRangeErasures(const BackupTaskContext& context) {
     }
     return rows;
   };
-  CO_ASSIGN_OR_RETURN(std::string rows, co_await RunOnWorker(context.node.runtime.workers,
-                                                             Lane::kBackground, std::move(read_rows)));
+  CO_ASSIGN_OR_RETURN(
+      std::string rows,
+      co_await RunOnWorker(context.node.runtime.workers, Lane::kBackground, std::move(read_rows)));
   auto record = [directory = context.directory, name = context.name, rows = std::move(rows),
                  format_version = context.node.topology->GetFormats().metadata,
                  nonce = context.node.runtime.random()] {

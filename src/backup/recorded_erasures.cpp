@@ -185,7 +185,7 @@ StatusOr<std::vector<std::string>> ListErasureRecords(const BackupDirectory& dir
 
 StatusOr<bool> HasIntactErasureRecord(const BackupDirectory& directory,
                                       const std::string& file_name) {
-  const Status status = VisitFile(directory, file_name, [](RowView) {});
+  Status status = VisitFile(directory, file_name, [](RowView) {});
   if (status.ok() || IsDamage(status)) return status.ok();
   return status;
 }

@@ -231,7 +231,8 @@ Task<Status> ErasurePurgeService::RemoveCopies(Job& job) {
 }
 
 Task<Status> ErasurePurgeService::PurgeQuarantine(Job& job) {
-  // Another job's replacement of an entry may have this job's rows, and be missing from its listing.
+  // Another job's replacement of an entry may have this job's rows, and be missing from its
+  // listing.
   job.progress.set_activity("waiting for another purge of the quarantine");
   while (is_purging_quarantine_) co_await SleepFor(context_->runtime.clock, kPollInterval);
   is_purging_quarantine_ = true;

@@ -5,8 +5,8 @@
 #include "common/log.h"
 #include "manifest/restore_counts.h"
 #include "part/row_order.h"
-#include "repair/forked_ties.h"
 #include "repair/erasure_salvage.h"
+#include "repair/forked_ties.h"
 #include "repair/loss_salvage.h"
 #include "repair/purge_guard.h"
 #include "repair/row_search.h"
@@ -332,8 +332,8 @@ Task<Status> RepairService::SalvageLoss(SalvageJob& job) {
   RestoreOptions options = MakeRestoreOptions(job);
   OrderRestorer order = MakeOrderRestorer(job);
   options.order = &order;
-  Status status = co_await SalvageLostRows(*context_, lost_parts, options,
-                                           MakeRowWriter(), job.progress);
+  Status status =
+      co_await SalvageLostRows(*context_, lost_parts, options, MakeRowWriter(), job.progress);
   status.Update(co_await SalvageLostErasures(*context_, replicas_, lost_parts.ids, MakeRowWriter(),
                                              [&] { job.progress_time = context_->GetTime(); }));
   status.Update(co_await order.CommitChanges());

@@ -345,7 +345,9 @@ def test_refusal_is_not_reported_as_damage(target, location, proxy):
         proxy.choose_fault = lambda request, name=subdirectory: (
             (400, format_error("ExpiredToken")) if f"/{name}/" in request.path else None
         )
-        result = run_waybill("backup", "verify", location.url, *location.flags, expected_exit_code=1)
+        result = run_waybill(
+            "backup", "verify", location.url, *location.flags, expected_exit_code=1
+        )
         for text in result.stdout + result.stderr, get_failure(target, "restore", location.url):
             assert "ExpiredToken" in text
             assert "damaged" not in text.lower()

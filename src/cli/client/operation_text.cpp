@@ -74,7 +74,8 @@ std::string FormatBackupResult(const Json& operation) {
     }
     if (HasValue(restore, "erasures_recorded_until")) {
       text += fmt::format(
-          "The directory's latest backup has recorded the erasures until {}; repeat any later one.\n",
+          "The directory's latest backup has recorded the erasures until {}; repeat any later "
+          "one.\n",
           EscapeText(FormatCell(restore, "erasures_recorded_until")));
     }
     return text;

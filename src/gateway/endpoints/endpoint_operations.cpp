@@ -137,7 +137,8 @@ StatusOr<proto::SubmitOperationRequest> ReadSubmitRequest(EndpointCall& call) {
   }
   if (spec.kind() == proto::OPERATION_KIND_BACKUP &&
       CheckFeature(call, kVerificationScheduleFeature).ok()) {
-    const bool allows_sampling = !should_verify_all && parameters.FindValue("verify_all") != nullptr;
+    const bool allows_sampling =
+        !should_verify_all && parameters.FindValue("verify_all") != nullptr;
     spec.set_should_verify_all(!allows_sampling);
     spec.set_allows_sampling(allows_sampling);
   }

@@ -70,7 +70,8 @@ void AddBackupMembers(const proto::OperationStatus& status, Json& result) {
     if (counts.uncertain_count() > 0) details["uncertain_duplicates"] = counts.uncertain_count();
     details["expired"] = counts.expired_count();
     if (operation.backup().has_incomplete_counts()) details["has_uncounted_events"] = true;
-    if (const int64_t time_us = operation.backup().source().erasure_record_time_us(); time_us != 0) {
+    if (const int64_t time_us = operation.backup().source().erasure_record_time_us();
+        time_us != 0) {
       details["erasures_recorded_until"] = FormatTimestamp(time_us);
     }
     const proto::RestoreFilter& filter = operation.spec().filter();

@@ -19,9 +19,9 @@ bool CoversBatchRow(const RowBatch& erasures, const RowBatch& events) {
   return erasures.erasure_check_version &&
          std::ranges::any_of(erasures.GetRows(), [&](RowView row) {
            const std::optional<Erasure> erasure = ParseErasureRow(row);
-           return erasure && std::ranges::any_of(
-                                 SelectRows(events.GetRows(), {row.GetHash(), row.GetHash()}),
-                                 [&](RowView event) { return CoversEvent(*erasure, event); });
+           return erasure &&
+                  std::ranges::any_of(SelectRows(events.GetRows(), {row.GetHash(), row.GetHash()}),
+                                      [&](RowView event) { return CoversEvent(*erasure, event); });
          });
 }
 
