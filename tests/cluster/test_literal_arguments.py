@@ -16,13 +16,20 @@ def list_stored_ids(api, shipment_ids):
 
 
 def test_erase_takes_each_id_literally(api):
-    erased_ids, other_ids = ["[1001]", "[A,B]", "[]", "-C", "++"], ["1001", "A", "B", "\ufffd"]
+    erased_ids, other_ids = (
+        ["[1001]", "[A,B]", "[]", "-C", "++", "A "],
+        ["1001", "A", "B", "\ufffd"],
+    )
     api.save_events([make_event(name) for name in erased_ids + other_ids], check_ids="false")
     flags = "--endpoint", api.url
     for arguments, exit_code, cause in [
         (["A", INVALID_UTF8], 1, "UTF-8"),
         (["A", "++"], 2, "must follow --"),
         (["A", ""], 1, "1 to 256 bytes"),
+        (["A", "--from", "2026-01-01", "14:00", "--timezone=UTC"], 1, "rest of the time"),
+        (["A", "\u2013to", "2026-01-01"], 1, "dash"),
+        (["B", "A\r"], 1, "after --"),
+        (["A", "--ca-file", "--to=2026-01-01"], 2, "expected a value"),
         (["A", "--from=", "2026-01-01"], 2, "empty"),
     ]:
         assert (

@@ -6,7 +6,10 @@
 #include "cli/client/job_polling.h"
 #include "cli/client/json_members.h"
 #include "event/event_parser.h"
+#include "event/input/spreadsheet_damage.h"
 #include "event/json_reader.h"
+#include "event/json_text.h"
+#include "event/timestamp.h"
 #include "event/utf8.h"
 #include "process/run_task.h"
 
@@ -66,10 +69,34 @@ Task<Status> EraseShipments(HttpClient& client, Json body, Json& result) {
   co_return OkStatus();
 }
 
+// Fails if id is more likely a slip than a shipment. That would widen the erasure, or hide that it
+// has erased nothing.
+Status CheckIdIsPlausible(const std::string& id, const EraseOptions& options) {
+  RETURN_IF_ERROR(CheckIdSpelling(id));
+  // U+2010 to U+2015, and U+2212.
+  if ((id >= "\u2010" && id < "\u2016") || id.starts_with("\u2212")) {
+    return absl::InvalidArgumentError("it starts with a typographic dash, as a pasted flag does");
+  }
+  for (const std::string& bound : {options.from, options.to}) {
+    if (bound.empty() || !ParseInputTime(fmt::format("{} {}", bound, id), absl::UTCTimeZone()).ok())
+      continue;
+    return MakeError(StatusCode::kInvalidArgument, "it may be the rest of the time {}", bound);
+  }
+  return OkStatus();
+}
+
 Task<StatusOr<Json>> EraseAllShipments(Runtime& runtime, const EraseOptions& options) {
   for (const std::string& id : options.shipment_ids) {
     CO_RETURN_IF_ERROR(ValidateShipmentId(id));
     CO_RETURN_IF_ERROR(AddContext(ValidateUtf8(id), "a shipment id"));
+    const Status doubt =
+        AddContext(CheckIdIsPlausible(id, options), "shipment id " + QuoteText(id));
+    if (doubt.ok()) continue;
+    if (!options.has_separator) {
+      co_return AttachDetail(doubt,
+                             "Nothing was erased. If the id is right, put the ids after --.");
+    }
+    PrintDiagnostic("warning: " + EscapeText(GetMessage(doubt)));
   }
   CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, options.connection));
   Json body = Json::object();

@@ -8,6 +8,7 @@ namespace waybill {
 struct EraseOptions {
   ConnectionOptions connection;
   std::vector<std::string> shipment_ids;
+  bool has_separator = false;  // The command line has --, which confirms unusual ids.
   std::string from;
   std::string to;
   std::string timezone;

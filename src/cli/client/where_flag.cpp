@@ -1,6 +1,7 @@
 #include "cli/client/where_flag.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <array>
@@ -10,6 +11,7 @@
 #include "event/json_number.h"
 #include "event/json_text.h"
 #include "query/field.h"
+#include "query/json_cell.h"
 
 namespace waybill {
 namespace {
@@ -91,9 +93,14 @@ bool IsStorableNumber(std::string_view text) {
   return number && AppendDecimal(NormalizeNumber(*number), canonical_text);
 }
 
-// Whether text, such as .5, +1, 05 or 0,5, is meant as a number although JSON has no such spelling.
+// Whether text, such as .5, +1, 05, 0,5 or 1 000, is a number in a spelling that JSON lacks.
 bool IsMisspelledNumber(std::string_view text) {
   if (ParseJsonNumber(text)) return false;
+  for (const char mark : kDecimalMarks) {
+    if (ConvertLocalizedNumber(QuoteString(absl::StrReplaceAll(std::string(text), {{"_", " "}})),
+                               mark))
+      return true;
+  }
   const bool has_plus_sign = text.starts_with('+');
   if (has_plus_sign || text.starts_with('-')) text.remove_prefix(1);
   return text.find_first_not_of("0123456789.,") == std::string_view::npos &&

@@ -51,6 +51,9 @@ void AddEraseCommand(CommandSet& commands) {
   CLI::App& command = AddClientCommand(commands, "erase", "Erase the events of shipments for good",
                                        options, RunErase);
   command.add_option("shipment_ids", options.shipment_ids, "Shipment ids")->required();
+  command.callback([&command, &options] {
+    options.has_separator = std::ranges::count(command.remaining(), "--") > 0;
+  });
   command.add_option("--from", options.from, "Keep the events before this event_time")
       ->check(CheckNotEmpty);
   command

@@ -85,6 +85,23 @@ void CheckAmbiguousArguments(std::span<const char* const> arguments) {
   }
 }
 
+// An empty, unquoted shell variable makes a flag take the next one as its value.
+void CheckFlagValues(const CLI::App& command, std::span<const char* const> arguments) {
+  const auto find_flag = [&command](std::string_view text) {
+    return text.starts_with("--") ? command.get_option_no_throw(std::string(text)) : nullptr;
+  };
+  for (size_t index = 1; index < arguments.size(); ++index) {
+    const std::string_view name = arguments[index - 1];
+    if (name == "--") return;
+    const std::string_view value = arguments[index];
+    const CLI::Option* const flag = find_flag(name);
+    if (flag == nullptr || flag->get_items_expected_max() == 0) continue;
+    if (find_flag(value.substr(0, value.find('='))) == nullptr) continue;
+    throw CLI::ValidationError(std::string(name),
+                               fmt::format("expected a value, got the flag {}", value));
+  }
+}
+
 CLI::App* FindSelectedCommand(CLI::App& root) {
   CLI::App* selected = &root;
   while (!selected->get_subcommands().empty()) selected = selected->get_subcommands().front();
@@ -145,6 +162,7 @@ const CommandSet::Command& CommandSet::ParseArguments(int argument_count,
   CLI::App* const selected = FindSelectedCommand(root_);
   const auto entry = commands_.find(selected);
   if (entry == commands_.end()) throw MakeSubcommandError(*selected);
+  CheckFlagValues(*selected, {arguments, size_t(argument_count)});
   const Command& command = entry->second;
   if (!command.config_path.empty()) ApplyConfigFile(*selected, command.config_path);
   for (const std::string& flag : command.required_flags) {

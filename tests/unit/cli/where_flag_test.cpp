@@ -73,8 +73,9 @@ TEST(WhereFlagTest, IgnoresWhiteSpaceAroundAnOperatorAndAfterAComma) {
 TEST(WhereFlagTest, RefusesWhatItCannotExpress) {
   for (const Flags& flags :
        {Flags{"status"}, Flags{"status!lost"}, Flags{"status<>lost"}, Flags{"=1"}, Flags{"x=>5"},
-        Flags{"x=<5"}, Flags{"x=1", "x=2"}, Flags{"x>=.5"}, Flags{"x>0,5"}, Flags{"x=1", "x>0"},
-        Flags{"{}", "x=1"}, Flags{R"({},"limit":1)"}}) {
+        Flags{"x=<5"}, Flags{"x=1", "x=2"}, Flags{"x>=.5"}, Flags{"x>0,5"}, Flags{"x>=1 000"},
+        Flags{"x>=1'000"}, Flags{"x>=1_000"}, Flags{"x=1", "x>0"}, Flags{"{}", "x=1"},
+        Flags{R"({},"limit":1)"}}) {
     EXPECT_EQ(FormatWhereJson(flags).status().code(), StatusCode::kInvalidArgument) << flags[0];
   }
 }

@@ -1,6 +1,7 @@
 """The methods of the client."""
 
 import dataclasses
+import itertools
 import os
 import urllib.parse
 import warnings
@@ -22,7 +23,7 @@ MAX_ID_COUNT = 1000  # In one request.
 
 
 def _split_ids(shipment_ids: Iterable[str]) -> list[list[str]]:
-    if isinstance(shipment_ids, str | bytes):
+    if isinstance(shipment_ids, str | bytes | bytearray):
         raise TypeError(f"shipment_ids must be an iterable of ids, got the string {shipment_ids!r}")
     ids = list(dict.fromkeys(shipment_ids))
     return [ids[index : index + MAX_ID_COUNT] for index in range(0, len(ids), MAX_ID_COUNT)]
@@ -196,7 +197,11 @@ class Client:
         """
         parameters = {"from": format_time(from_), "to": format_time(to), "timezone": timezone}
         end_times: dict[str, str] = {}
-        for ids in _split_ids(shipment_ids):
+        batches = _split_ids(shipment_ids)
+        for shipment_id in itertools.chain.from_iterable(batches):
+            if isinstance(shipment_id, str) and shipment_id != shipment_id.strip():
+                warnings.warn(f"the shipment id {shipment_id!r} is padded", stacklevel=2)
+        for ids in batches:
             end_times |= dict.fromkeys(ids, erase_batch(self._session, ids, parameters))
         if wait:
             wait_for_purge(self._session)
