@@ -144,6 +144,21 @@ def test_record_may_have_more_invalid_events_than_a_request(api, kafka, tmp_path
     assert (tmp_path / "rejects").read_text().count("\n") == 10_500
 
 
+def test_signal_ends_the_command_while_its_broker_hangs(api, kafka, tmp_path):
+    kafka.produce_records(encode_records(make_batch(1)))
+    with start_waybill(
+        tmp_path / "ingest", "ingest", *kafka.flags, "--endpoint", api.url
+    ) as command:
+        wait_for_commit(kafka, 1)
+        kafka.delay_responses(600_000)
+        command.process.terminate()
+        try:
+            assert command.process.wait(30) == 0
+        finally:
+            kafka.delay_responses(0)
+    assert "Saved 1 event" in command.read_stdout()
+
+
 def test_failed_fetch_of_the_offsets_is_repeated(api, kafka, tmp_path):
     offset_fetch_api_key, not_coordinator_error = 9, 16
     kafka.produce_records(encode_records(make_batch(4)))

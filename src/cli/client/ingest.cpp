@@ -118,9 +118,9 @@ class Ingester {
     }
     if (!status.ok()) report_.AddFailure(position, status);
     for (const PendingBatch& batch : pending_batches_) {
-      if (!ShouldSaveInput(batch.file_index)) continue;
-      for (const InputBatch& piece : batch.pieces)
-        unsent_writer_.SaveBatch(batch.file_index, piece);
+      if (ShouldSaveInput(batch.file_index)) {
+        unsent_writer_.SavePieces(batch.file_index, batch.pieces);
+      }
     }
     if (has_remainder) {
       status =

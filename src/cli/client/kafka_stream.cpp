@@ -39,6 +39,7 @@ using Offsets = absl::flat_hash_map<int32_t, int64_t>;
 // Once a record has arrived, a batch waits this long for each further one.
 constexpr int kLingerTimeoutMs = 5;
 constexpr int kOffsetFetchTimeoutMs = 2000;
+constexpr std::chrono::seconds kCloseTimeout(5);
 
 Status SetOption(rd_kafka_conf_t& config, const Setting& setting) {
   ErrorText text{};
@@ -177,7 +178,14 @@ class KafkaStream final : public BatchStream {
   ~KafkaStream() override {
     if (next_poll_.valid()) next_poll_.wait();
     unchecked_message_.reset();
-    rd_kafka_consumer_close(consumer_.get());
+    // The last commit waits for the broker without a limit, and its loss only repeats records.
+    std::packaged_task<void(Consumer)> close_consumer([](Consumer consumer) {
+      rd_kafka_consumer_close(consumer.get());
+      consumer.reset();
+    });
+    const std::future<void> completion = close_consumer.get_future();
+    std::thread(std::move(close_consumer), std::move(consumer_)).detach();
+    completion.wait_for(kCloseTimeout);
   }
 
   StatusOr<InputBatch> ReadBatch() override {

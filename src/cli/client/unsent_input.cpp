@@ -8,6 +8,7 @@
 #include <array>
 #include <cstdlib>
 #include <filesystem>
+#include <set>
 
 #include "cli/client/input_spool.h"
 #include "cli/client/output_delivery.h"
@@ -80,6 +81,23 @@ void UnsentInputWriter::SaveRejectedEvent(size_t file_index, const InputBatch& b
 
 void UnsentInputWriter::SaveBatch(size_t file_index, const InputBatch& batch) {
   SaveRecords({file_index, UnsentKind::kUnsent}, batch, 0, batch.record_offsets.size());
+}
+
+void UnsentInputWriter::SavePieces(size_t file_index, const std::deque<InputBatch>& pieces) {
+  InputBatch selection;
+  std::set<uint32_t> payload_indexes;
+  for (const InputBatch& piece : pieces) {
+    if (!piece.payloads) {
+      SaveBatch(file_index, piece);
+      continue;
+    }
+    selection.payloads = piece.payloads;
+    for (size_t index = 0; index < piece.record_offsets.size(); ++index) {
+      payload_indexes.insert(piece.GetOriginalIndex(index));
+    }
+  }
+  for (const uint32_t index : payload_indexes) selection.AppendLine("", {.payload_index = index});
+  SaveBatch(file_index, selection);
 }
 
 Status UnsentInputWriter::SaveRemainder(size_t file_index, BatchReader& reader) {

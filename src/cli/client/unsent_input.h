@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <string>
 #include <string_view>
@@ -40,6 +41,8 @@ class UnsentInputWriter {
   // Each writes in the order of its calls.
   void SaveRejectedEvent(size_t file_index, const InputBatch& batch, size_t record_index);
   void SaveBatch(size_t file_index, const InputBatch& batch);
+  // For the pieces of one batch. It restores the order of their input, which a mapping changes.
+  void SavePieces(size_t file_index, const std::deque<InputBatch>& pieces);
   // Saves all that reader has not returned. Its source is closed.
   Status SaveRemainder(size_t file_index, BatchReader& reader);
 

@@ -49,6 +49,9 @@ class MockKafka:
         arguments = ctypes.c_int16(api_key), ctypes.c_size_t(1), (ctypes.c_int * 1)(error_code)
         self.library.rd_kafka_mock_push_request_errors_array(self.cluster, *arguments)
 
+    def delay_responses(self, delay_ms):
+        self.library.rd_kafka_mock_broker_set_rtt(self.cluster, 1, delay_ms)
+
     def count_committed_records(self):
         partitions = [confluent_kafka.TopicPartition(TOPIC, n) for n in range(PARTITION_COUNT)]
         committed = self.observer.committed(partitions, TIMEOUT_SECONDS)

@@ -51,6 +51,19 @@ class UnsentInputTest : public testing::Test {
   TemporaryDirectory directory_;
 };
 
+TEST_F(UnsentInputTest, SavesMappedPayloadsOnceAndInTheirOrder) {
+  InputBatch payloads;
+  for (const char* const text : {"{\"a\":0}", "{\"a\":1}"}) payloads.AppendLine(text, {});
+  std::deque<InputBatch> pieces(2, {.payloads = std::make_shared<InputBatch>(payloads)});
+  pieces[0].AppendLine("", {.payload_index = 1});
+  for (const uint32_t index : {0, 1}) pieces[1].AppendLine("{}", {.payload_index = index});
+  UnsentInputWriter writer(directory_.GetPath());
+  writer.SavePieces(0, pieces);
+  const std::string path = writer.CloseFiles().at(0).path;
+  EXPECT_EQ((std::ostringstream() << std::ifstream(path).rdbuf()).str(),
+            "  {\"a\":0}\n{\"a\":1}\n");
+}
+
 // The weights make the reader withhold the rows of CSV.
 std::string FormatEvent(BatchFormat format, size_t index) {
   if (format == BatchFormat::kCsv) {
