@@ -333,6 +333,37 @@ paths:
                   cluster_id: {$ref: "#/components/schemas/Hex64"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/changes/offsets:
+    get:
+      operationId: describeUsedOffsets
+      tags: [events]
+      summary: List the UTC offsets with which local times were converted
+      x-required-role: read
+      responses:
+        "200":
+          description: The record by which a local time is refused once its offset has changed.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/UsedOffsets"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addUsedOffsets
+      tags: [events]
+      summary: Add another cluster's offsets, as a mirror does
+      x-required-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/UsedOffsets"}
+      responses:
+        "200":
+          description: The addition is durable, and safe to repeat.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/shipments/erase:
     post:
       operationId: eraseShipments
@@ -1295,6 +1326,21 @@ components:
         message: {type: string}
         retryable: {type: boolean}
         retry_after_ms: {type: integer, description: Present if the error is retryable.}
+
+    UsedOffsets:
+      type: object
+      required: [periods]
+      properties:
+        periods:
+          type: array
+          items:
+            type: object
+            required: [timezone, offset_seconds, first_us, last_us]
+            properties:
+              timezone: {type: string}
+              offset_seconds: {type: integer}
+              first_us: {type: integer, format: int64, description: Microseconds since the epoch.}
+              last_us: {type: integer, format: int64, description: Inclusive.}
 
     InputEvent:
       type: object

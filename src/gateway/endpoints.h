@@ -53,6 +53,8 @@ EndpointResult EraseShipments(EndpointCall& call);
 EndpointResult PurgeErasedEvents(EndpointCall& call);
 EndpointResult ReadChanges(EndpointCall& call);
 EndpointResult ApplyChanges(EndpointCall& call);
+EndpointResult DescribeUsedOffsets(EndpointCall& call);
+EndpointResult AddUsedOffsets(EndpointCall& call);
 EndpointResult DescribeCluster(EndpointCall& call);
 EndpointResult ReadNodeMetrics(EndpointCall& call);
 EndpointResult ReadClusterMetrics(EndpointCall& call);

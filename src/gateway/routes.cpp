@@ -82,6 +82,8 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/routing", "", kRead, DescribeRouting, {}, {}},
     {"GET", "/v1/changes", "", kRead, ReadChanges, kChangesParameters, {}},
     {"POST", "/v1/changes", "", kAdmin, ApplyChanges, kPageParameters, kJsonMediaTypes},
+    {"GET", "/v1/changes/offsets", "", kRead, DescribeUsedOffsets, {}, {}},
+    {"POST", "/v1/changes/offsets", "", kAdmin, AddUsedOffsets, {}, kJsonMediaTypes},
     {"POST", "/v1/shipments/erase", "", kAdmin, EraseShipments, kEraseParameters, kJsonMediaTypes},
     {"POST", kRetractPath, "", kAdmin, IngestEvents, kIngestParameters, kBatchMediaTypes},
     {"POST", "/v1/erasures/purge", "", kAdmin, PurgeErasedEvents, kJobParameters, kJsonMediaTypes},

@@ -14,8 +14,10 @@ from harness.cluster import reserve_cluster
 from harness.commands import run_waybill, start_waybill
 from harness.erasure import erase_shipments, retract_events
 from harness.events import decode_ndjson, format_time, make_batch, make_event, make_shipment_id
+from harness.local_times import count_shipment_events, create_other_tzdata
 from harness.operations import list_shard_ids, run_operation
 from harness.snapshots import recover_cluster
+from harness.time_zones import SUMMER_TIME, post_local_time
 from harness.waiting import wait_until
 
 UNUSUAL_EVENTS = [
@@ -147,6 +149,34 @@ def test_invalid_page_changes_nothing(api):
         assert cause in apply_changes(api, [erasure, invalid_change]).parse_error(400)["message"]
     apply_changes(api, [erasure] * 10_001).parse_error(413)
     assert consumer.read_all() == []
+
+
+def test_mirror_keeps_its_target_whole(source, target, tmp_path):
+    cursor_path = tmp_path / "cursor"
+    source.get_api().save_events(make_batch(20))
+    run_waybill(*build_command(source, target, cursor_path), "--once", "--partition=0/2")
+    assert "partition" in mirror_once(source, target, cursor_path, expected_exit_code=1).stderr
+
+    cursor_path.unlink()
+    with start_waybill(tmp_path / "mirror", *build_command(source, target, cursor_path)) as mirror:
+        wait_until(lambda: read_export(target) == read_export(source), "the copy")
+        wait_until(cursor_path.exists, "the cursor file")
+        cursor_path.unlink()
+        wait_until(lambda: "oldest change" in mirror.read_stderr(), "the restart", 30)
+
+    assert post_local_time(source.get_api(), SUMMER_TIME).parse_json()["inserted"] == 1
+    wait_until(
+        lambda: all(
+            source.get_api(name).get_response("/v1/changes/offsets").parse_json()["periods"]
+            for name in source.list_processes("node")
+        ),
+        "the offsets on each node",
+    )
+    mirror_once(source, target, cursor_path)
+    target.run_command("local", "down")
+    target.run_command("local", "up", environment=create_other_tzdata(tmp_path))
+    post_local_time(target.get_api(), SUMMER_TIME)
+    assert count_shipment_events(target, "a") == 1
 
 
 def test_erasure_is_checked_against_the_time_of_the_cluster(new_cluster):

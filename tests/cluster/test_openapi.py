@@ -215,6 +215,7 @@ def call_erasure_routes(client):
     client.call("POST /v1/erasures/purge", {})
     page = client.call("GET /v1/changes", start="oldest")
     assert client.call("POST /v1/changes", page)["duplicates"] == len(page["changes"])
+    client.call("POST /v1/changes/offsets", client.call("GET /v1/changes/offsets"))
 
 
 def call_repair_routes(client, cluster):

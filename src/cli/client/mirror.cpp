@@ -1,14 +1,19 @@
 #include "cli/client/mirror.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <nlohmann/json.hpp>
 
 #include "cli/client/feed_client.h"
 #include "cli/client/json_requests.h"
 #include "gateway/feed_cursor.h"
 #include "process/run_task.h"
+#include "process/system.h"
 #include "runtime/task_group.h"
 
 namespace waybill {
@@ -18,6 +23,22 @@ constexpr Duration kReportInterval = 5s;
 // A waiting request ends well within it, so a longer time without a page is lag.
 constexpr Duration kMaxPageInterval = 2s;
 constexpr Duration kRetryDelay = 1s;
+constexpr const char* kOffsetsPath = "/v1/changes/offsets";
+
+// Fails with kNotFound if path is deleted, at any time before the replacement. A power loss may
+// keep the old contents.
+Status ReplaceExistingFile(const std::string& path, std::string_view contents) {
+  const std::string new_path = path + ".new";
+  RETURN_IF_ERROR(ReplaceFile(new_path, contents, Durability::kSynced));
+  const absl::Cleanup remove_new_path = [&] { unlink(new_path.c_str()); };
+  if (renameat2(AT_FDCWD, new_path.c_str(), AT_FDCWD, path.c_str(), RENAME_EXCHANGE) == 0) {
+    return OkStatus();
+  }
+  // Some file systems, such as NFS, cannot exchange files.
+  const bool is_replaced = errno != ENOENT && access(path.c_str(), F_OK) == 0 &&
+                           rename(new_path.c_str(), path.c_str()) == 0;
+  return is_replaced ? OkStatus() : MakeSystemError("replace", path);
+}
 
 class Mirror {
  public:
@@ -38,7 +59,18 @@ class Mirror {
       TaskScope prefetch;
       if (!is_last) prefetch.Spawn(StorePage(page->next_cursor, next_page));
       CO_RETURN_IF_ERROR(co_await ApplyPage(*page));
-      if (is_last || GetTime() >= report_time_ + kReportInterval) ReportLag();
+      CO_ASSIGN_OR_RETURN(const bool is_saved, SaveSourceCursor(page->next_cursor));
+      if (!is_saved && !is_stop_requested_) {
+        PrintDiagnostic("the cursor file is deleted; mirroring from the oldest change again");
+        prefetch.CancelTasks();
+        caught_up_time_.reset();
+        page = co_await FetchPage("");
+        continue;
+      }
+      if (is_last || GetTime() >= report_time_ + kReportInterval) {
+        if (!is_stop_requested_) co_await CopyOffsets();
+        ReportLag();
+      }
       if (is_last) co_return page->is_last || !options_.should_end ? OkStatus() : MakeStopError();
       page = co_await next_page.TakeValue();
     }
@@ -102,8 +134,10 @@ class Mirror {
   Task<StatusOr<Page>> FetchPage(std::string cursor) {
     co_await SleepUntil(runtime_.clock, next_request_time_);
     const TimePoint request_time = GetTime();
+    // Without a partition, the source would keep that of another process's cursor.
+    const std::string partition = options_.partition.empty() ? "0/1" : options_.partition;
     const HttpRequest request = MakeFeedRequest(
-        {.cursor = cursor, .partition = options_.partition, .should_wait = !options_.should_end});
+        {.cursor = cursor, .partition = partition, .should_wait = !options_.should_end});
     CO_ASSIGN_OR_RETURN(HttpResponse response,
                         co_await SendRequest(source_, request, "the source"));
     if (response.status_code == 410 && !cursor.empty()) {
@@ -151,9 +185,44 @@ class Mirror {
     change_count_ += page.change_count;
     page_time_ = GetTime();
     if (page.end_time) caught_up_time_ = page.end_time;
-    const std::string text = page.next_cursor + ' ' + target_id_;
-    if (std::exchange(saved_text_, text) == text) co_return OkStatus();
-    co_return SaveCursor(runtime_.file_system, options_.cursor_path, text);
+    co_return OkStatus();
+  }
+
+  // Returns false, and saves nothing, if an operator has deleted the file to repair the target.
+  StatusOr<bool> SaveSourceCursor(const std::string& cursor) {
+    const std::string& path = options_.cursor_path;
+    const std::string text = cursor + ' ' + target_id_;
+    Status status;
+    if (saved_text_.empty()) {
+      RETURN_IF_ERROR(SaveCursor(runtime_.file_system, path, text));
+    } else if (text != saved_text_) {
+      status = ReplaceExistingFile(path, text + '\n');
+    } else if (access(path.c_str(), F_OK) != 0) {
+      status = MakeSystemError("inspect", path);
+    }
+    if (!absl::IsNotFound(status)) RETURN_IF_ERROR(AddContext(status, "cannot save the cursor"));
+    saved_text_ = status.ok() ? text : "";
+    return status.ok();
+  }
+
+  // Without them, the target would store a resent local time twice after an update of tzdata. A
+  // failure, such as that of a node before release 4.1, must not stop the replication.
+  Task<> CopyOffsets() {
+    const StatusOr<std::string> offsets = co_await source_.FetchBody({.target = kOffsetsPath});
+    Status status = offsets.status();
+    if (status.ok() && *offsets != copied_offsets_) {
+      const StatusOr<std::string> reply =
+          co_await target_.FetchBody({.method = "POST",
+                                      .target = kOffsetsPath,
+                                      .content_type = "application/json",
+                                      .body = *offsets});
+      status = reply.status();
+      if (status.ok()) copied_offsets_ = *offsets;
+    }
+    if (std::exchange(offsets_code_, status.code()) == status.code() || status.ok()) co_return;
+    PrintDiagnostic("warning: the offsets of local times are not copied yet: " +
+                    (absl::IsNotFound(status) ? "that needs release 4.1 in both clusters"
+                                              : EscapeText(GetMessage(status))));
   }
 
   Task<> ReportStalls() {
@@ -188,6 +257,8 @@ class Mirror {
   JsonReader reader_;
   std::string target_id_;
   std::string saved_text_;  // The contents of the cursor file.
+  std::string copied_offsets_;
+  StatusCode offsets_code_ = StatusCode::kOk;  // Of the last CopyOffsets.
   uint64_t change_count_ = 0;
   const TimePoint start_time_ = GetTime();
   TimePoint page_time_ = start_time_;

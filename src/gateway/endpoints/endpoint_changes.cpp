@@ -172,7 +172,7 @@ EndpointResult ReadChanges(EndpointCall& call) {
     cursor = std::move(parsed.cursor);
     if (parameters.FindValue("partition") != nullptr && cursor.GetHashRange() != partition) {
       co_return absl::InvalidArgumentError(
-          R"(the cursor belongs to another "partition"; omit that parameter to keep the cursor's)");
+          R"(the cursor belongs to another "partition"; continue it with its own)");
     }
   } else if (starts_now) {
     CO_RETURN_IF_ERROR(

@@ -130,8 +130,9 @@ TEST(RouteTableTest, OnlyTheseRoutesNeedLessThanAdmin) {
   EXPECT_THAT(routes[proto::KEY_ROLE_LIMITED_READ],
               UnorderedElementsAre("GET /v1/export", "POST /v1/query", "GET /v1/shipments//events",
                                    "POST /v1/shipments/latest"));
-  EXPECT_THAT(routes[proto::KEY_ROLE_READ],
-              UnorderedElementsAre("GET /v1/routing", "GET /v1/changes"));
+  EXPECT_THAT(
+      routes[proto::KEY_ROLE_READ],
+      UnorderedElementsAre("GET /v1/routing", "GET /v1/changes", "GET /v1/changes/offsets"));
   EXPECT_THAT(routes[proto::KEY_ROLE_INGEST], UnorderedElementsAre("POST /v1/events"));
   EXPECT_THAT(routes[proto::KEY_ROLE_WRITE], testing::IsEmpty());
 }
