@@ -6,13 +6,15 @@ import json
 import os
 import random
 import shutil
+from pathlib import Path
 
 import pytest
 
-from harness.commands import run_waybill, start_waybill
+from harness.commands import BINARY_PATH, run_waybill, start_command
 from harness.events import decode_ndjson, encode_ndjson, make_event, make_shipment_id, make_timeline
 from harness.input_formats import encode_events
 from harness.mock_server import format_response, serve_responses
+from harness.releases import get_release_binary
 from harness.waiting import wait_until
 
 
@@ -46,9 +48,9 @@ class Log:
             rotated_path.unlink()
 
     @contextlib.contextmanager
-    def follow_file(self, *flags):
+    def follow_file(self, *flags, binary=BINARY_PATH):
         arguments = *self.arguments, "--json", "--endpoint", self.url, *flags
-        with start_waybill(self.path.with_name("ingest"), *arguments) as command:
+        with start_command(self.path.with_name("ingest"), [binary, *arguments]) as command:
             wait_until(self.checkpoint_path.exists, "the first checkpoint")
             yield command
 
@@ -70,9 +72,9 @@ def wait_for_timeline(api, command, events):
     assert wait_until(has_events, "the events") == events
 
 
-def stop_command(command):
+def stop_command(command, expected_exit_code=0):
     command.process.terminate()
-    command.wait_for_exit()
+    command.wait_for_exit(expected_exit_code)
     return json.loads(command.read_stdout())
 
 
@@ -109,7 +111,7 @@ def test_rotations_while_stopped_are_sent_in_order(api, log, method):
     log.append_text(encode_ndjson(events[4:]))
     with log.follow_file() as command:
         wait_for_timeline(api, command, events)
-        assert stop_command(command)["duplicates"] == (method == "compress")
+        assert stop_command(command)["duplicates"] == 0
 
 
 @pytest.mark.parametrize("method", ["rename", "copytruncate"])
@@ -208,7 +210,7 @@ def test_damaged_rotated_file_is_one_rejection(api, log, is_truncated):
     assert "no line from this one on" in result.stderr
     with log.follow_file("--rejects", log.rejects_path) as command:
         wait_for_timeline(api, command, [*events[:2], events[3]])
-        stop_command(command)
+        assert stop_command(command, expected_exit_code=1)["gap_count"] == 1
     [entry] = log.read_rejects()
     assert (entry["file"], entry["line"]) == (str(log.get_rotated_path("1.gz")), 3)
 
@@ -237,7 +239,54 @@ def test_truncation_under_a_writer_without_append_mode(api, log):
         os.truncate(log.path, 0)
         file.write(encode_ndjson(events[1:]).encode())
         wait_for_timeline(api, command, events)
-    assert "has no rotated copy" in command.read_stderr()
+        [gap] = stop_command(command, expected_exit_code=1)["gaps"]
+    assert "has no rotated copy" in command.read_stderr() and "from line 2 on" in str(gap)
+
+
+def test_files_that_are_deleted_during_an_outage_are_sent(api, log):
+    events = make_timeline(12)
+    is_available = False
+    request_bodies = []
+
+    def handle_request(_target, body):
+        request_bodies.append(body)
+        if not is_available:
+            return format_response('{"error": {"message": "no quorum"}}', 503)
+        return format_response(json.dumps(api.post_body(body, "application/x-ndjson").parse_json()))
+
+    def is_log_open():
+        links = Path(f"/proc/{command.process.pid}/fd").iterdir()
+        return str(log.path) in map(os.path.realpath, links)
+
+    log.append_text(encode_ndjson(events[:6]))
+    with serve_responses(handle_request) as log.url, log.follow_file("--batch-size=1") as command:
+        wait_until(lambda: request_bodies, "the first request")
+        for event in events[6:]:
+            log.path.unlink()
+            log.append_text(encode_ndjson([event]))
+            wait_until(is_log_open, "a descriptor of the new file")
+        is_available = True
+        wait_for_timeline(api, command, events)
+        stop_command(command)
+
+
+def test_checkpoint_passes_between_releases(api, log):
+    shipment_id = make_shipment_id()
+    # Each file exceeds the 64 KiB by which release 4.0 identifies a compressed one.
+    events = [make_event(shipment_id, sequence=index, note="x" * 70_000) for index in range(9)]
+    history = encode_ndjson([make_event(shipment_id, note="y" * 70_000)]).encode()
+    log.get_rotated_path("9.gz").write_bytes(gzip.compress(history))
+    log.append_text(encode_ndjson(events[:1]))
+    old_binary = get_release_binary(4)
+    for index, binary in enumerate([old_binary, BINARY_PATH] * 2 + [BINARY_PATH]):
+        with log.follow_file(binary=binary) as command:
+            wait_for_timeline(api, command, events[: 2 * index + 1])
+            summary = stop_command(command)
+        # 4.0 sends a compressed file from its start, and does not record where that ends.
+        assert summary["duplicates"] == 0 or index in (2, 3)
+        log.append_text(encode_ndjson(events[2 * index + 1 : 2 * index + 2]))
+        log.rotate_file("compress", 8 - index)
+        log.append_text(encode_ndjson(events[2 * index + 2 : 2 * index + 3]))
 
 
 def test_checkpoint_does_not_pass_an_unconfirmed_line(api, log):

@@ -5,8 +5,6 @@
 namespace waybill {
 namespace {
 
-using std::chrono::steady_clock;
-
 // A stored event repeats the names of its extra columns, and must fit in a batch with them.
 constexpr size_t kMaxRepeatedHeaderBytes = kMaxBatchSize / 8;
 
@@ -111,7 +109,7 @@ std::string BatchReader::FormatCsvHeader() const {
 }
 
 Status BatchReader::FillBatch(InputBatch& batch) {
-  const Deadline deadline = steady_clock::now() + kMaxBatchDelay;
+  const Deadline deadline = source_->GetTime() + kMaxBatchDelay;
   while (!IsBatchFull(batch) && batch.event_error.ok()) {
     RETURN_IF_ERROR(ReadRecord(deadline));
     if (!record_) break;
@@ -144,7 +142,7 @@ Status BatchReader::ReadRecord(Deadline deadline) {
       break;
     }
     UpdatePosition();
-    if (reader_.IsAtEnd() || steady_clock::now() >= deadline) {
+    if (reader_.IsAtEnd() || source_->GetTime() >= deadline) {
       is_at_end_ = reader_.IsAtEnd();
       break;
     }
@@ -171,7 +169,7 @@ StatusOr<bool> BatchReader::VerifyRecord(const Record& record, Deadline deadline
   if (reader_.GetFormat() != BatchFormat::kCsv) return true;
   const DecimalMarkScan& scan = verifier_.GetDecimalMarkScan();
   while (!is_closed_ && scan.IsUndecided(record.position.line)) {
-    if (steady_clock::now() >= deadline) return false;
+    if (source_->GetTime() >= deadline) return false;
     RETURN_IF_ERROR(AddNextLine(verifier_.ReadAhead(deadline)));
   }
   if (!is_closed_) RETURN_IF_ERROR(scan.CheckLine(record.position.line));

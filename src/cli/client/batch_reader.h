@@ -44,12 +44,8 @@ class BatchReader final : public BatchStream {
   bool HasUnverifiedBytes() const {
     return verifier_.GetEncoding() && verifier_.GetUnverifiedSize() > 0;
   }
-  // These two give the cause of an error of ReadBatch. After the first, GetIncompleteText starts
-  // with the record.
+  // After an error of ReadBatch. If it is true, GetIncompleteText starts with the record.
   bool HasMalformedRecord() const { return has_malformed_record_; }
-  bool HasDamagedCompression() const {
-    return has_last_bytes_ && !verifier_.GetDecompressionStatus().ok();
-  }
   std::optional<BatchFormat> FindFormat() const { return reader_.FindFormat(); }
   const CsvHeader* FindCsvHeader() const {
     return reader_.HasCsvHeader() ? &reader_.GetCsvHeader() : nullptr;

@@ -1,5 +1,8 @@
+// Release 4.0 reads and writes the members "inode" and "positions". Later ones derive them from
+// "files" and "last_position", which 4.0 ignores.
 #include "cli/client/follow_checkpoint.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "process/output.h"
@@ -9,18 +12,110 @@ namespace {
 
 constexpr int kFormatVersion = 1;
 
-// Throws Json::exception.
+// The Parse functions throw Json::exception.
+LogPrefix ParsePrefix(const Json& entry) {
+  LogPrefix prefix{entry.at("size"), entry.at("head_hash"), entry.at("tail_hash")};
+  if (entry.contains("checksum")) prefix.checksum = entry.at("checksum").get<uint64_t>();
+  return prefix;
+}
+
+Json FormatPrefix(const LogPrefix& prefix) {
+  Json entry = {
+      {"size", prefix.size}, {"head_hash", prefix.head_hash}, {"tail_hash", prefix.tail_hash}};
+  if (prefix.checksum) entry["checksum"] = *prefix.checksum;
+  return entry;
+}
+
 FollowPosition ParsePosition(const Json& entry) {
-  FollowPosition position{
-      .prefix = {entry.at("size"), entry.at("head_hash"), entry.at("tail_hash")},
-      .line = entry.at("line"),
-      .is_complete = entry.at("complete")};
+  FollowPosition position{.prefix = ParsePrefix(entry), .line = entry.at("line")};
   if (entry.contains("csv")) {
     position.format = entry.at("csv").get<bool>() ? BatchFormat::kCsv : BatchFormat::kNdjson;
   }
   position.csv_header = entry.value("csv_header", "");
   position.csv_delimiter = entry.value("csv_delimiter", ",")[0];
   return position;
+}
+
+Json FormatPosition(const FollowPosition& position) {
+  Json entry = FormatPrefix(position.prefix);
+  entry["line"] = position.line;
+  if (position.format) entry["csv"] = position.format == BatchFormat::kCsv;
+  if (position.csv_header.empty()) return entry;
+  entry["csv_header"] = position.csv_header;
+  entry["csv_delimiter"] = std::string(1, position.csv_delimiter);
+  return entry;
+}
+
+FollowedFile ParseFile(const Json& entry) {
+  return {.id = {entry.at("inode"), entry.at("generation")},
+          .position = ParsePosition(entry.at("position")),
+          .first_position = ParsePosition(entry.at("first_position")),
+          .seen_text = ParsePrefix(entry.at("seen_text")),
+          .has_record = entry.at("has_record"),
+          .is_live = entry.at("live"),
+          .was_live = entry.at("was_live"),
+          .follows_gap = entry.at("follows_gap"),
+          .last_line = entry.at("last_line"),
+          .is_finished = entry.at("finished"),
+          .stamp = entry.at("stamp")};
+}
+
+Json FormatFile(const FollowedFile& file) {
+  return {{"inode", file.id.inode},
+          {"generation", file.id.generation},
+          {"position", FormatPosition(file.position)},
+          {"first_position", FormatPosition(file.first_position)},
+          {"seen_text", FormatPrefix(file.seen_text)},
+          {"has_record", file.has_record},
+          {"live", file.is_live},
+          {"was_live", file.was_live},
+          {"follows_gap", file.follows_gap},
+          {"last_line", file.last_line},
+          {"finished", file.is_finished},
+          {"stamp", file.stamp}};
+}
+
+void ParseOldPositions(const Json& document, FollowCheckpoint& checkpoint) {
+  for (const Json& entry : document.at("positions")) {
+    FollowPosition position = ParsePosition(entry);
+    FollowedFile& file =
+        checkpoint.files.emplace_back(FollowedFile{.id = {document.at("inode")},
+                                                   .seen_text = position.prefix,
+                                                   .has_record = true,
+                                                   .was_live = position.format.has_value(),
+                                                   .is_finished = entry.at("complete")});
+    if (!position.format) continue;
+    // The prefix of a compressed file is only its head, which line does not describe.
+    if (position.prefix.tail_hash == 0) position.prefix = {};
+    file.position = checkpoint.last_position = position;
+  }
+  // 4.0 does not record whether the last file has ended within a line.
+  if (!checkpoint.files.empty() && checkpoint.files.back().was_live &&
+      checkpoint.files.back().is_finished) {
+    checkpoint.files.back().last_line = LastLine::kCut;
+  }
+}
+
+void FormatOldPositions(const FollowCheckpoint& checkpoint, Json& document) {
+  std::vector<FollowedFile> files = checkpoint.files;
+  // 4.0 takes the last position for the newest.
+  std::ranges::stable_sort(files, {}, [&](const FollowedFile& file) {
+    return std::pair(file.position == checkpoint.last_position, !file.is_finished);
+  });
+  document["inode"] = 0;
+  document["positions"] = Json::array();
+  for (const FollowedFile& file : files) {
+    const FollowPosition position =
+        file.PrecedesFirstStart() ? FollowPosition{.prefix = file.seen_text} : file.position;
+    // 4.0 skips every compressed file that has the head of a complete position.
+    const bool is_complete =
+        file.stamp != 0 && std::ranges::none_of(files, [&](const FollowedFile& other) {
+          return !other.is_finished && other.seen_text.head_hash == position.prefix.head_hash;
+        });
+    if (position.prefix.size == 0 || (!position.format && !is_complete)) continue;
+    document["positions"].emplace_back(FormatPosition(position))["complete"] = is_complete;
+    if (!file.is_finished) document["inode"] = file.id.inode;
+  }
 }
 
 }  // namespace
@@ -32,10 +127,13 @@ StatusOr<FollowCheckpoint> ReadFollowCheckpoint(const std::string& path) {
   try {
     const Json document = Json::parse(text);
     if (document.at("version") == kFormatVersion) {
-      FollowCheckpoint checkpoint{document.at("file"), document.at("inode")};
-      for (const Json& entry : document.at("positions")) {
-        checkpoint.positions.push_back(ParsePosition(entry));
+      FollowCheckpoint checkpoint{document.at("file")};
+      if (!document.contains("files")) {
+        ParseOldPositions(document, checkpoint);
+        return checkpoint;
       }
+      for (const Json& entry : document.at("files")) checkpoint.files.push_back(ParseFile(entry));
+      checkpoint.last_position = ParsePosition(document.at("last_position"));
       return checkpoint;
     }
     cause = fmt::format("its version is {}, not {}", document.at("version").dump(), kFormatVersion);
@@ -51,19 +149,10 @@ StatusOr<FollowCheckpoint> ReadFollowCheckpoint(const std::string& path) {
 Status WriteFollowCheckpoint(const std::string& path, const FollowCheckpoint& checkpoint) {
   Json document = {{"version", kFormatVersion},
                    {"file", checkpoint.file_name},
-                   {"inode", checkpoint.live_inode},
-                   {"positions", Json::array()}};
-  for (const FollowPosition& position : checkpoint.positions) {
-    Json& entry = document["positions"].emplace_back(Json{{"size", position.prefix.size},
-                                                          {"head_hash", position.prefix.head_hash},
-                                                          {"tail_hash", position.prefix.tail_hash},
-                                                          {"line", position.line},
-                                                          {"complete", position.is_complete}});
-    if (position.format) entry["csv"] = position.format == BatchFormat::kCsv;
-    if (position.csv_header.empty()) continue;
-    entry["csv_header"] = position.csv_header;
-    entry["csv_delimiter"] = std::string(1, position.csv_delimiter);
-  }
+                   {"files", Json::array()},
+                   {"last_position", FormatPosition(checkpoint.last_position)}};
+  for (const FollowedFile& file : checkpoint.files) document["files"].push_back(FormatFile(file));
+  FormatOldPositions(checkpoint, document);
   return ReplaceFile(path, document.dump(2) + '\n', Durability::kSynced);
 }
 

@@ -1,4 +1,4 @@
-// What `waybill ingest --follow` has sent, and its file.
+// What `waybill ingest --follow` has sent and has yet to send, and its file.
 #pragma once
 
 #include <optional>
@@ -10,11 +10,11 @@
 
 namespace waybill {
 
-// The events in prefix are sent, so any file that starts with it continues there.
+// The records in prefix are sent, so any file that starts with it continues there. It lies between
+// two records.
 struct FollowPosition {
   LogPrefix prefix;
   uint64_t line = 1;
-  bool is_complete = false;  // The rotated file that was read ends here.
   std::optional<BatchFormat> format;
   char csv_delimiter = ',';
   std::string csv_header;  // The text of the row, or empty.
@@ -22,10 +22,39 @@ struct FollowPosition {
   bool operator==(const FollowPosition&) const = default;
 };
 
+// What followed the position when its file was last read to its end.
+enum class LastLine : uint8_t {
+  kWhole,
+  kCut,        // A part of a line, whose rest may start the next file.
+  kContinued,  // The same, once that file has been started.
+};
+
+struct FollowedFile {
+  // Whether it was rotated before the first start, and is skipped although nothing has read it.
+  bool PrecedesFirstStart() const { return is_finished && !position.format && !seen_text.checksum; }
+  bool operator==(const FollowedFile&) const = default;
+
+  LogFileId id;
+  FollowPosition position;
+  // After the first batch. A shorter copy does not have to judge the first line again.
+  FollowPosition first_position;
+  // The text that the file is known to have. If it is unfinished and no file has that text, lines
+  // may be lost.
+  LogPrefix seen_text;
+  bool has_record = false;  // seen_text is more than a CSV header, which other files share.
+  bool is_live = false;     // It had the followed name when it was last seen.
+  bool was_live = false;
+  bool follows_gap = false;  // So its first line may be the rest of one.
+  LastLine last_line = LastLine::kWhole;
+  // seen_text is all of it, and is sent or rejected. Or its gap has been reported.
+  bool is_finished = false;
+  uint64_t stamp = 0;  // Of a finished file, which is not read again while it has this stamp.
+};
+
 struct FollowCheckpoint {
   std::string file_name;  // Without its directory, which may be mounted elsewhere next time.
-  uint64_t live_inode = 0;
-  std::vector<FollowPosition> positions;  // The last one is the newest.
+  std::vector<FollowedFile> files;
+  FollowPosition last_position;  // Its format and header apply to a new file that has none.
 
   bool operator==(const FollowCheckpoint&) const = default;
 };

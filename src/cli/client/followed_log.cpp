@@ -3,8 +3,8 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
+#include <mutex>
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "cli/client/batch_reader.h"
 #include "cli/client/log_source.h"
@@ -16,7 +16,7 @@
 namespace waybill {
 namespace {
 
-using std::chrono::steady_clock;
+using ReadResult = LogCursor::ReadResult;
 
 constexpr std::chrono::milliseconds kIdleDelay(50);
 constexpr std::chrono::seconds kScanInterval(1);
@@ -32,41 +32,55 @@ std::string_view GetFirstLine(std::string_view head) {
   return head.substr(0, head.find_first_of("\r\n"));
 }
 
+// Whether the first row in head can be the rest of a row of another file. That rest is instead a
+// leading line end, unless a quoted cell continues, or a row of empty cells, which gives no record.
+bool MayEndCutRow(std::string_view head, char delimiter) {
+  const std::string_view line = GetFirstLine(head);
+  if (HasLineEnd(head.substr(0, 1))) return std::ranges::count(line, '"') % 2 == 1;
+  return line.find_first_not_of(delimiter) != std::string_view::npos;
+}
+
 bool IsJsonObject(std::string_view text) {
   return TrimTrailingWhitespace(text).ends_with('}') && Json::accept(text);
+}
+
+Status MakeSuspectLineError() {
+  return absl::AbortedError(
+      "the first line after a rotation may be the rest of a line of the previous file");
 }
 
 class FollowedLog final : public BatchStream {
  public:
   FollowedLog(RotationTracker tracker, std::string checkpoint_path, InputDialect dialect,
-              size_t max_event_count)
+              size_t max_event_count, FollowEnvironment& environment)
       : tracker_(std::move(tracker)),
         checkpoint_path_(std::move(checkpoint_path)),
         dialect_(std::move(dialect)),
         max_event_count_(max_event_count),
-        queued_checkpoint_(tracker_.GetCheckpoint()) {}
+        environment_(environment),
+        queued_checkpoint_(tracker_.MakeCheckpoint()) {
+    ReportTrackerGaps();
+    scan_task_ = environment_.StartPeriodicTask([this] { OpenNewFiles(); });
+  }
 
   StatusOr<InputBatch> ReadBatch() override {
-    if (!reader_ || (selection_.is_live && steady_clock::now() >= scan_time_)) {
-      RETURN_IF_ERROR(SelectFile());
-    }
+    const std::scoped_lock lock(mutex_);
+    if (!reader_ || IsScanDue(selection_time_)) RETURN_IF_ERROR(SelectFile());
     InputBatch batch;
     if (reader_) {
       ASSIGN_OR_RETURN(batch, ReadSelectedFile());
-      batch.input_name = selection_.file->GetPath();
+      batch.input_name = path_;
     } else {
-      std::this_thread::sleep_for(kIdleDelay);
+      environment_.Sleep(kIdleDelay);
     }
-    if (!checkpoint_path_.empty() && tracker_.GetCheckpoint() != queued_checkpoint_) {
-      queued_checkpoint_ = tracker_.GetCheckpoint();
-      checkpoints_.AddPosition(batch_index_, queued_checkpoint_);
-    }
+    wait_cause_ = DescribeWait();
+    if (!checkpoint_path_.empty()) QueueCheckpoint();
     ++batch_index_;
     return batch;
   }
 
   bool CanReleaseBatches(uint64_t end_index) const override {
-    return checkpoints_.HasPositionBefore(end_index) && steady_clock::now() >= checkpoint_time_;
+    return checkpoints_.HasPositionBefore(end_index) && environment_.GetTime() >= checkpoint_time_;
   }
 
   Status ReleaseBatches(uint64_t end_index) override {
@@ -74,46 +88,79 @@ class FollowedLog final : public BatchStream {
     FollowCheckpoint checkpoint;
     while (checkpoints_.HasPositionBefore(end_index))
       checkpoint = checkpoints_.TakeOldestPosition();
-    checkpoint_time_ = steady_clock::now() + kCheckpointInterval;
+    checkpoint_time_ = environment_.GetTime() + kCheckpointInterval;
     return WriteFollowCheckpoint(checkpoint_path_, checkpoint);
   }
 
   uint64_t GetReadByteCount() const override { return read_size_; }
   void CloseSource() override { checkpoint_time_ = {}; }
-
-  std::string DescribeWithheldInput() const override {
-    return reader_ ? reader_->DescribeWithheldInput() : tracker_.DescribeMissingFile();
-  }
+  std::string DescribeWithheldInput() const override { return wait_cause_; }
 
  private:
+  bool IsScanDue(FollowEnvironment::Time last_time) {
+    return environment_.GetTime() >= last_time + kScanInterval ||
+           tracker_.GetDirectory().HasNewLiveFile();
+  }
+
+  // While the batches wait for the cluster, nothing calls ReadBatch. An open file survives any
+  // number of rotations.
+  void OpenNewFiles() {
+    const std::unique_lock lock(mutex_, std::try_to_lock);
+    if (!lock.owns_lock() || !IsScanDue(scan_time_)) return;
+    scan_time_ = environment_.GetTime();
+    selection_time_ = {};
+    tracker_.GetDirectory().ScanFiles().IgnoreError();  // SelectFile reports a lasting one.
+  }
+
+  void QueueCheckpoint() {
+    FollowCheckpoint checkpoint = tracker_.MakeCheckpoint();
+    if (checkpoint == queued_checkpoint_) return;
+    queued_checkpoint_ = checkpoint;
+    checkpoints_.AddPosition(batch_index_, std::move(checkpoint));
+  }
+
+  void ReportTrackerGaps() {
+    for (std::string& description : tracker_.TakeGaps()) AddGap(std::move(description));
+  }
+
+  std::string DescribeWait() const {
+    if (!reader_) return tracker_.DescribeWait();
+    if (source_->GetLastResult() != ReadResult::kNulRange) return reader_->DescribeWithheldInput();
+    return fmt::format("{}: line {}: a range of NUL bytes precedes the later lines", path_,
+                       reader_->GetNextLine());
+  }
+
   Status SelectFile() {
-    scan_time_ = steady_clock::now() + kScanInterval;
-    ASSIGN_OR_RETURN(std::optional<RotationTracker::Selection> next, tracker_.SelectFile());
-    if (reader_ && next && next->is_live && next->file->IsSameFile(selection_.file->GetStatus()) &&
-        source_->IsIntact()) {
+    scan_time_ = selection_time_ = environment_.GetTime();
+    StatusOr<std::optional<RotationTracker::Selection>> selection = tracker_.SelectFile();
+    ReportTrackerGaps();
+    ASSIGN_OR_RETURN(const std::optional<RotationTracker::Selection> next, std::move(selection));
+    if (reader_ && next && next->tracked == selection_.tracked &&
+        next->is_live == selection_.is_live &&
+        next->tracked->position.prefix.size == cursor_->GetOffset()) {
       return OkStatus();
     }
-    if (reader_) CloseReader();
+    CloseReader();
     if (!next) return OkStatus();
-    selection_ = *std::move(next);
-    return AddContext(OpenReader(), selection_.file->GetPath());
+    selection_ = *next;
+    path_ = selection_.tracked->path;
+    return AddContext(OpenReader(), path_);
   }
 
   Status OpenReader() {
-    const LogFile& file = *selection_.file;
-    if (file.IsCompressed() ? selection_.is_live : !InputDecoder::IsPlainText(file.GetHead())) {
+    const std::string_view head = selection_.tracked->head;
+    if (!InputDecoder::IsPlainText(head) && selection_.tracked->scan.damage.ok()) {
       return absl::InvalidArgumentError("--follow needs uncompressed NDJSON or CSV in UTF-8");
     }
-    FollowPosition& position = selection_.position;
+    FollowPosition position = selection_.tracked->position;
     is_first_line_suspect_ = false;
     if (position.prefix.size == 0) {
       // The first line shows whether the file has a header.
-      const std::string_view line = GetFirstLine(file.GetHead());
-      if (selection_.is_live && line.data() + line.size() == file.GetHead().end().base() &&
-          file.GetSize() < LogFile::kHeadSize) {
+      const std::string_view line = GetFirstLine(head);
+      if (selection_.is_live && line.end() == head.end() && head.size() < LogPrefix::kHeadSize) {
         return OkStatus();
       }
-      InheritDialect(line);
+      InheritDialect(line, position);
     }
     InputDialect dialect = dialect_;
     if (!dialect.format) dialect.format = position.format;
@@ -121,38 +168,36 @@ class FollowedLog final : public BatchStream {
       ASSIGN_OR_RETURN(dialect.csv_header,
                        ParseCsvHeader(position.csv_header, position.csv_delimiter, dialect.layout));
     }
+    cursor_.emplace(selection_);
     StartReader(std::move(dialect));
     return OkStatus();
   }
 
-  // It starts at selection_.position.
+  // It starts at the position of the selected file.
   void StartReader(InputDialect dialect) {
-    const std::string& path = selection_.file->GetPath();
     dialect.is_followed = true;
-    dialect.first_line = selection_.position.line;
-    auto source = std::make_unique<LogSource>(selection_.file, selection_.is_live ? path : "",
-                                              selection_.position.prefix);
+    dialect.first_line = selection_.tracked->position.line;
+    const bool needs_padding = cursor_->GetOffset() > 0 || selection_.tracked->head.size() < 4;
+    auto source = std::make_unique<LogSource>(*cursor_, needs_padding,
+                                              selection_.is_live ? path_ : "", environment_);
     source_ = source.get();
-    reader_.emplace(std::move(source), path, dialect,
+    reader_.emplace(std::move(source), path_, dialect,
                     is_first_line_suspect_ ? 1 : max_event_count_);
   }
 
   // A rotation may fall within a line, and a writer that does not notice it repeats no header.
-  void InheritDialect(std::string_view first_line) {
-    const std::vector<FollowPosition>& positions = tracker_.GetCheckpoint().positions;
-    const auto previous = std::find_if(positions.rbegin(), positions.rend(),
-                                       [](const auto& other) { return other.format.has_value(); });
-    if (previous == positions.rend()) return;
-    FollowPosition& position = selection_.position;
-    position.format = previous->format;
+  void InheritDialect(std::string_view first_line, FollowPosition& position) {
+    const FollowPosition& previous = tracker_.GetLastPosition();
+    position.format = previous.format;
     if (position.format == BatchFormat::kNdjson) {
       is_first_line_suspect_ =
-          first_line.size() < LogFile::kHeadSize / 2 && !IsJsonObject(first_line);
-    } else if (!ParseDelimiterLine(first_line).value_or(std::nullopt) &&
+          first_line.size() < LogPrefix::kHeadSize / 2 && !IsJsonObject(first_line);
+    } else if (position.format && !ParseDelimiterLine(first_line).value_or(std::nullopt) &&
                !ParseCsvHeader(first_line, std::nullopt, dialect_.layout).ok()) {
-      position.csv_header = previous->csv_header;
-      position.csv_delimiter = previous->csv_delimiter;
-      is_first_line_suspect_ = has_partial_line_;
+      position.csv_header = previous.csv_header;
+      position.csv_delimiter = previous.csv_delimiter;
+      is_first_line_suspect_ = tracker_.MayStartWithinLine(*selection_.tracked) &&
+                               MayEndCutRow(selection_.tracked->head, position.csv_delimiter);
     }
   }
 
@@ -160,48 +205,46 @@ class FollowedLog final : public BatchStream {
     const uint64_t previous_size = reader_->GetReadByteCount();
     StatusOr<InputBatch> batch = reader_->ReadBatch();
     read_size_ += reader_->GetReadByteCount() - previous_size;
-    if (!batch.ok() && !source_->IsPaused()) {
-      if (reader_->HasMalformedRecord()) return SkipMalformedLine(batch.status());
-      return reader_->HasDamagedCompression() ? RejectRestOfFile(batch.status()) : batch;
+    if (!batch.ok() && (!source_->IsPaused() || reader_->HasMalformedRecord())) {
+      return reader_->HasMalformedRecord() ? SkipMalformedLine(batch.status()) : batch;
     }
     if (reader_->FindFormat() == BatchFormat::kJson) {
       return MakeError(StatusCode::kInvalidArgument,
-                       "{}: --follow needs one event on each line, not a JSON array",
-                       selection_.file->GetPath());
+                       "{}: --follow needs one event on each line, not a JSON array", path_);
     }
-    const BatchReader::Position end = reader_->GetPosition();
-    if (!selection_.file->IsCompressed())
-      AdvancePosition(source_->GetFileOffset(end.offset), end.line);
+    const bool has_record = batch.ok() && !batch->body.empty();
+    if (has_record || !is_first_line_suspect_) AdvancePosition();
     if (!batch.ok()) return FinishFile();
-    if (!batch->body.empty() && std::exchange(is_first_line_suspect_, false)) {
-      batch->event_error = absl::AbortedError(
-          "the first line after a rotation may be the rest of a line of the previous file");
+    if (!has_record) return batch;
+    if (absl::IsDataLoss(batch->event_error)) ReportNulRange(batch->positions.GetOrigin(0).line);
+    if (std::exchange(is_first_line_suspect_, false)) {
+      batch->event_error = MakeSuspectLineError();
       reader_->SetMaxEventCount(max_event_count_);
     }
-    if (!batch->body.empty()) has_partial_line_ = false;
     return batch;
   }
 
-  // A truncation keeps the previous position, from which the file's copy is then read.
-  void AdvancePosition(uint64_t size, uint64_t line) {
-    FollowPosition position = selection_.position;
-    if (size == position.prefix.size) return;
-    const StatusOr<LogPrefix> prefix = selection_.file->ComputePrefix(size);
-    if (!prefix.ok() || !source_->IsIntact()) return;
-    position.prefix = *prefix;
-    position.line = line;
-    position.is_complete = false;
-    StorePosition(std::move(position));
-  }
-
-  void StorePosition(FollowPosition position) {
-    position.format = reader_->FindFormat();
+  void AdvancePosition() {
+    const BatchReader::Position end = reader_->GetPosition();
+    const uint64_t offset = source_->GetTextOffset(end.offset);
+    if (offset <= cursor_->GetOffset()) return;
+    const size_t size = offset - cursor_->GetOffset();
+    // The first line that is not blank decides about the dialect, at offset 0.
+    if (cursor_->GetOffset() == 0 &&
+        TrimTrailingWhitespace(RemoveByteOrderMark(cursor_->GetText().substr(0, size))).empty()) {
+      return;
+    }
+    FollowPosition position{cursor_->ConsumeText(size), end.line, reader_->FindFormat()};
     if (const CsvHeader* const header = reader_->FindCsvHeader()) {
       position.csv_header = header->text;
       position.csv_delimiter = header->delimiter;
     }
-    tracker_.ReplacePosition(selection_.position.prefix, position);
-    selection_.position = std::move(position);
+    tracker_.AdvancePosition(*selection_.tracked, position);
+  }
+
+  void ReportNulRange(uint64_t line) {
+    AddGap(fmt::format("{}: line {}: a range of NUL bytes may have replaced any number of lines",
+                       path_, line));
   }
 
   // Returns a batch whose only event is invalid, so that --on-invalid decides about it. text is the
@@ -215,8 +258,7 @@ class FollowedLog final : public BatchStream {
     }
     batch.AppendLine(text, origin);
     // The report adds the position again.
-    const std::string position =
-        fmt::format("{}: {}: ", selection_.file->GetPath(), origin.FormatText());
+    const std::string position = fmt::format("{}: {}: ", path_, origin.FormatText());
     batch.event_error = Status(error.code(), absl::StripPrefix(error.message(), position));
     return batch;
   }
@@ -242,7 +284,8 @@ class FollowedLog final : public BatchStream {
       dialect.csv_header = *std::move(new_header);
     } else if (has_same_header || CheckNoAppendedHeader(line, *header).ok()) {
       dialect.csv_header = *header;
-      batch = MakeRejection(line, error);
+      batch = MakeRejection(line, is_first_line_suspect_ ? MakeSuspectLineError() : error);
+      if (HasNulRange(line)) ReportNulRange(dialect.last_skipped_line);
     } else {
       return error;
     }
@@ -251,73 +294,71 @@ class FollowedLog final : public BatchStream {
     return batch;
   }
 
-  // For a compressed file, whose damaged bytes no checksum covers.
-  InputBatch RejectRestOfFile(const Status& error) {
-    InputBatch batch = MakeRejection("", error);
-    batch.event_error = MakeError(StatusCode::kInvalidArgument,
-                                  "{}; no line from this one on can be read", batch.event_error);
-    CompleteFile();
-    return batch;
-  }
-
   // The source has paused. Returns the last line of a complete file, if it has no line end.
   StatusOr<InputBatch> FinishFile() {
     InputBatch batch;
-    if (!source_->HasReadCompleteFile()) {
-      if (!selection_.is_live) tracker_.PostponeFile(*selection_.file);
+    const ReadResult result = source_->GetLastResult();
+    const std::string_view text = TrimTrailingWhitespace(reader_->GetIncompleteText());
+    const Status damage = selection_.tracked->scan.damage;
+    const bool is_cut = !text.empty() || !damage.ok() || result == ReadResult::kNulRange;
+    if (!selection_.is_complete || result != ReadResult::kEnd ||
+        !cursor_->GetFile().IsUnchanged()) {
+      if (!selection_.is_live && result != ReadResult::kChanged) {
+        RotationTracker::PostponeFile(selection_, is_cut);
+      }
       CloseReader();
       return batch;
     }
-    if (reader_->HasUnverifiedBytes()) {
-      return RejectRestOfFile(absl::InvalidArgumentError("the compressed data is truncated"));
-    }
-    const std::string_view text = TrimTrailingWhitespace(reader_->GetIncompleteText());
-    if (HasLineEnd(text)) {
+    if (!damage.ok()) {
+      batch = MakeRejection("", MakeError(StatusCode::kInvalidArgument,
+                                          "{}; no line from this one on can be read", damage));
+      AddGap(fmt::format("{}: line {}: {}", path_, reader_->GetNextLine(), batch.event_error));
+    } else if (HasLineEnd(text)) {
       return SkipMalformedLine(MakeError(StatusCode::kInvalidArgument,
-                                         "{}: line {}: a quoted cell has no closing quote",
-                                         selection_.file->GetPath(), reader_->GetNextLine()));
-    }
-    if (reader_->FindCsvHeader() == nullptr && IsJsonObject(text)) {
+                                         "{}: line {}: a quoted cell has no closing quote", path_,
+                                         reader_->GetNextLine()));
+    } else if (reader_->FindCsvHeader() == nullptr && IsJsonObject(text)) {
       batch.AppendLine(text, {.line = reader_->GetNextLine()});
     } else if (!text.empty()) {
       batch = MakeRejection(text, absl::AbortedError("the rotated file ends within this line"));
+      if (HasNulRange(text)) ReportNulRange(reader_->GetNextLine());
     }
-    CompleteFile();
+    RotationTracker::PostponeFile(selection_, is_cut);
+    RotationTracker::FinishFile(*selection_.tracked, cursor_->GetFile(),
+                                cursor_->ComputeReadPrefix());
+    CloseReader();
     return batch;
   }
 
-  void CompleteFile() {
-    const LogFile& file = *selection_.file;
-    if (!file.IsCompressed()) AdvancePosition(file.GetSize(), reader_->GetNextLine());
-    FollowPosition position = selection_.position;
-    if (file.IsCompressed()) position.prefix = file.ComputeWholePrefix();
-    position.is_complete = true;
-    StorePosition(std::move(position));
-    CloseReader();
-  }
-
   void CloseReader() {
-    if (!is_first_line_suspect_) has_partial_line_ = !reader_->GetIncompleteText().empty();
     reader_.reset();
     source_ = nullptr;
+    cursor_.reset();
   }
 
+  std::mutex mutex_;  // For tracker_ and the two times of its scans.
   RotationTracker tracker_;
+  FollowEnvironment::Time scan_time_;
+  FollowEnvironment::Time selection_time_;
   std::string checkpoint_path_;
   InputDialect dialect_;
   size_t max_event_count_;
+  FollowEnvironment& environment_;
   uint64_t read_size_ = 0;
-  steady_clock::time_point scan_time_;
-  steady_clock::time_point checkpoint_time_;
+  std::string wait_cause_;
+  FollowEnvironment::Time checkpoint_time_;
   FollowCheckpoint queued_checkpoint_;  // The last one.
   ResumeQueue<FollowCheckpoint> checkpoints_;
-  bool has_partial_line_ = false;  // At the end of the previous file.
 
   // Of the file that is being read.
   RotationTracker::Selection selection_;
+  std::string path_;
+  std::optional<LogCursor> cursor_;
   std::optional<BatchReader> reader_;
   LogSource* source_ = nullptr;  // reader_ owns it.
   bool is_first_line_suspect_ = false;
+
+  std::shared_ptr<void> scan_task_;  // It ends first.
 };
 
 }  // namespace
@@ -325,21 +366,23 @@ class FollowedLog final : public BatchStream {
 StatusOr<std::unique_ptr<BatchStream>> OpenFollowedLog(const std::string& path,
                                                        const std::string& checkpoint_path,
                                                        const InputDialect& dialect,
-                                                       size_t max_event_count) {
-  RotationTracker tracker(path);
-  StatusOr<FollowCheckpoint> checkpoint =
+                                                       size_t max_event_count,
+                                                       FollowEnvironment& environment) {
+  RaiseDescriptorLimit().IgnoreError();  // Each unread file stays open.
+  RotationTracker tracker(path, environment);
+  const StatusOr<FollowCheckpoint> checkpoint =
       checkpoint_path.empty() ? absl::NotFoundError("") : ReadFollowCheckpoint(checkpoint_path);
   if (absl::IsNotFound(checkpoint.status())) {
     RETURN_IF_ERROR(tracker.SkipRotatedFiles());
   } else {
     RETURN_IF_ERROR(checkpoint.status());
-    RETURN_IF_ERROR(AddContext(tracker.Resume(*std::move(checkpoint)), checkpoint_path));
+    RETURN_IF_ERROR(AddContext(tracker.Resume(*checkpoint), checkpoint_path));
   }
   if (!checkpoint_path.empty()) {
-    RETURN_IF_ERROR(WriteFollowCheckpoint(checkpoint_path, tracker.GetCheckpoint()));
+    RETURN_IF_ERROR(WriteFollowCheckpoint(checkpoint_path, tracker.MakeCheckpoint()));
   }
   return std::make_unique<FollowedLog>(std::move(tracker), checkpoint_path, dialect,
-                                       max_event_count);
+                                       max_event_count, environment);
 }
 
 }  // namespace waybill

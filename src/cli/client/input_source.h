@@ -25,6 +25,8 @@ class InputSource {
 
   // Whether reading consumes the input, so that no later command can read it again.
   virtual bool IsStream() const = 0;
+  // The clock of the deadlines.
+  virtual Deadline GetTime() const { return std::chrono::steady_clock::now(); }
   // Appends the next bytes to output, or none if they do not arrive before deadline.
   virtual Status ReadAhead(Deadline deadline, std::string& output) = 0;
   // Whether ReadAhead has appended the last byte.

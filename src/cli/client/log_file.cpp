@@ -1,20 +1,19 @@
 #include "cli/client/log_file.h"
 
-#include <absl/time/clock.h>
-#include <dirent.h>
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
-#include <filesystem>
-#include <regex>
-#include <set>
-
-#include "cli/client/input_dialect.h"
 #include "common/hash.h"
 #include "event/input/input_decoder.h"
-#include "runtime/file_lease.h"
 
 namespace waybill {
+
+LogFileVersion GetLogFileVersion(const struct stat& status) {
+  return {status.st_dev, status.st_ino, status.st_size, status.st_mtim.tv_sec,
+          status.st_mtim.tv_nsec};
+}
 
 StatusOr<LogFile> LogFile::Open(const std::string& path) {
   ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenFileDescriptor(path, O_RDONLY | O_NONBLOCK));
@@ -35,39 +34,79 @@ StatusOr<LogFile> LogFile::Inspect(FileDescriptor descriptor, std::string path) 
                      file.path_);
   }
   RETURN_IF_ERROR(file.SkipLeadingNuls());
-  RETURN_IF_ERROR(file.ReadHead());
+  std::string signature;
+  RETURN_IF_ERROR(file.ReadBytes(0, std::min<uint64_t>(file.size_, 4), signature));
+  file.encoding_ = *InputDecoder::DetectEncoding(signature, /*is_last=*/true);
+  if (!file.IsCompressed()) RETURN_IF_ERROR(file.SkipTrailingNuls());
+  ASSIGN_OR_RETURN(PrefixBuilder ends, file.ReadEnds(file.size_));
+  if (ends.head.size() < std::min(file.size_, LogPrefix::kHeadSize) ||
+      ends.tail.size() < std::min(file.size_, LogPrefix::kTailSize)) {
+    file.size_ = 0;  // It has just been truncated.
+    return file;
+  }
+  file.head_ = std::move(ends.head);
+  file.tail_ = std::move(ends.tail);
   return file;
 }
 
 Status LogFile::SkipLeadingNuls() {
-  const auto size = uint64_t(status_.st_size);
-  start_offset_ = std::max<off_t>(lseek(file_.Get(), 0, SEEK_DATA), 0);
-  for (std::string bytes; start_offset_ < size; bytes.clear()) {
-    RETURN_IF_ERROR(ReadBytes(0, 4 * kKiB, bytes));
+  const auto file_size = uint64_t(status_.st_size);
+  const off_t data_offset = lseek(file_.Get(), 0, SEEK_DATA);
+  start_offset_ = data_offset < 0 && errno == ENXIO ? file_size : std::max<off_t>(data_offset, 0);
+  for (std::string bytes; start_offset_ < file_size; bytes.clear()) {
+    RETURN_IF_ERROR(ReadBytes(0, 16 * kKiB, bytes));
     const size_t index = bytes.find_first_not_of('\0');
-    start_offset_ += bytes.empty() ? size : std::min(index, bytes.size());
+    start_offset_ += bytes.empty() ? file_size : std::min(index, bytes.size());
     if (index != std::string::npos) break;
   }
-  start_offset_ = std::min(start_offset_, size);
+  start_offset_ = std::min(start_offset_, file_size);
+  size_ = file_size - start_offset_;
   return OkStatus();
 }
 
-Status LogFile::ReadHead() {
-  RETURN_IF_ERROR(ReadBytes(0, std::min(kHeadSize, GetSize()), head_));
-  const ContentEncoding encoding = *InputDecoder::DetectEncoding(head_, /*is_last=*/true);
-  is_compressed_ = encoding != ContentEncoding::kIdentity;
-  if (!is_compressed_) return OkStatus();
-  // Enough for kHeadSize bytes of text, even in a zstd block of 128 KiB.
-  std::string bytes;
-  RETURN_IF_ERROR(ReadBytes(0, 4 * kHeadSize, bytes));
-  const auto decompressor = Decompressor::Create(encoding, kMaxFileZstdWindowSize);
-  head_.clear();
-  std::string_view input = bytes;
-  // The reader of the file reports any damage.
-  while (head_.size() < kHeadSize && (!input.empty() || decompressor->HasPendingOutput()) &&
-         decompressor->AppendOutput(input, kHeadSize - head_.size(), head_).ok()) {
+Status LogFile::SkipTrailingNuls() {
+  // Finds a last hole without reading it.
+  for (auto offset = off_t(start_offset_); offset >= 0 && offset < status_.st_size;) {
+    const off_t hole_offset = lseek(file_.Get(), offset, SEEK_HOLE);
+    if (hole_offset < 0 || hole_offset >= status_.st_size) break;
+    offset = lseek(file_.Get(), hole_offset, SEEK_DATA);
+    if (offset < 0 && errno == ENXIO) size_ = hole_offset - start_offset_;
+  }
+  for (std::string bytes; size_ > 0; bytes.clear()) {
+    const size_t chunk_size = std::min<uint64_t>(size_, 16 * kKiB);
+    size_ -= chunk_size;
+    RETURN_IF_ERROR(ReadBytes(size_, chunk_size, bytes));
+    const size_t index = bytes.find_last_not_of('\0');
+    if (index == std::string::npos) continue;
+    size_ += index + 1;
+    break;
   }
   return OkStatus();
+}
+
+LogFileId LogFile::ReadId() const {
+  struct statx status{};
+  if (statx(file_.Get(), "", AT_EMPTY_PATH, STATX_BTIME, &status) != 0 ||
+      (status.stx_mask & STATX_BTIME) == 0) {
+    status.stx_btime = {};
+  }
+  // A birth time has a resolution of milliseconds, and some file systems have only one of the two.
+  uint64_t version = 0;
+  if (ioctl(file_.Get(), FS_IOC_GETVERSION, &version) != 0) version = 0;
+  return {status_.st_ino,
+          (uint64_t(status.stx_btime.tv_sec) * 1'000'000'000 + status.stx_btime.tv_nsec) ^ version};
+}
+
+bool LogFile::IsUnchanged() const {
+  struct stat status{};
+  return fstat(file_.Get(), &status) == 0 &&
+         GetLogFileVersion(status) == GetLogFileVersion(status_);
+}
+
+uint64_t LogFile::ComputeStamp() const {
+  const std::string text =
+      fmt::format("{} {} {} {}", size_, status_.st_mtim.tv_sec, status_.st_mtim.tv_nsec, tail_);
+  return ComputeChecksum(text, ComputeChecksum(head_)) | 1;
 }
 
 Status LogFile::ReadBytes(uint64_t offset, size_t max_size, std::string& output) const {
@@ -79,65 +118,18 @@ Status LogFile::ReadBytes(uint64_t offset, size_t max_size, std::string& output)
   return size < 0 ? MakeSystemError("read", path_) : OkStatus();
 }
 
-StatusOr<LogPrefix> LogFile::ComputePrefix(uint64_t size) const {
-  std::string head;
-  std::string tail;
-  const size_t tail_size = std::min(size, kTailSize);
-  RETURN_IF_ERROR(AppendFileRange(file_, path_, start_offset_, std::min(size, kHeadSize), head));
-  RETURN_IF_ERROR(AppendFileRange(file_, path_, start_offset_ + size - tail_size, tail_size, tail));
-  return LogPrefix{size, ComputeChecksum(head), ComputeChecksum(tail)};
+StatusOr<PrefixBuilder> LogFile::ReadEnds(uint64_t size) const {
+  PrefixBuilder ends{.size = size};
+  const size_t tail_size = std::min(size, LogPrefix::kTailSize);
+  // In this order, so that the head shows a truncation before either read.
+  RETURN_IF_ERROR(ReadBytes(size - tail_size, tail_size, ends.tail));
+  RETURN_IF_ERROR(ReadBytes(0, std::min(size, LogPrefix::kHeadSize), ends.head));
+  return ends;
 }
 
-LogPrefix LogFile::ComputeWholePrefix() const {
-  return {.size = head_.size(), .head_hash = ComputeChecksum(head_)};
-}
-
-bool LogFile::StartsWith(const LogPrefix& prefix) const {
-  if (is_compressed_ || prefix.size > GetSize() ||
-      ComputeChecksum(std::string_view(head_).substr(0, prefix.size)) != prefix.head_hash) {
-    return false;
-  }
-  const StatusOr<LogPrefix> own_prefix = ComputePrefix(prefix.size);
-  return own_prefix.ok() && *own_prefix == prefix;
-}
-
-bool LogFile::IsWithin(const LogPrefix& prefix) const {
-  if (!is_compressed_ && GetSize() >= prefix.size) {
-    return GetSize() == prefix.size && StartsWith(prefix);
-  }
-  return ComputeChecksum(head_) == prefix.head_hash;
-}
-
-bool LogFile::IsComplete() const {
-  struct stat status{};
-  return fstat(file_.Get(), &status) == 0 && status.st_size == status_.st_size &&
-         absl::AbsDuration(absl::Now() - absl::TimeFromTimespec(status.st_mtim)) >=
-             absl::Seconds(1) &&
-         !IsOpenForWriting(file_);
-}
-
-StatusOr<std::vector<std::string>> ListRotatedPaths(const std::string& path) {
-  static const std::regex kSuffixPattern(R"([-._]([0-9][-._:T0-9]*|old)(\.gz|\.zst)?)");
-  const std::string directory = std::filesystem::path(path).remove_filename();
-  const std::string live_name = std::filesystem::path(path).filename();
-  const std::unique_ptr<DIR, int (*)(DIR*)> listing(opendir((directory + ".").c_str()), closedir);
-  if (!listing) return MakeSystemError("list", "the directory of " + path);
-  std::set<std::string> names;
-  while (const dirent* const entry = readdir(listing.get())) {
-    const std::string name = entry->d_name;
-    if (name.starts_with(live_name) &&
-        std::regex_match(name.substr(live_name.size()), kSuffixPattern)) {
-      names.insert(name);
-    }
-  }
-  std::vector<std::string> paths;
-  for (const std::string& name : names) {
-    // A compressor removes its input only when its output is complete.
-    const bool is_being_compressed = (name.ends_with(".gz") || name.ends_with(".zst")) &&
-                                     names.contains(name.substr(0, name.rfind('.')));
-    if (!is_being_compressed) paths.push_back(directory + name);
-  }
-  return paths;
+StatusOr<bool> LogFile::HasEnds(const LogPrefix& prefix) const {
+  ASSIGN_OR_RETURN(const PrefixBuilder ends, ReadEnds(prefix.size));
+  return prefix.Matches(MakeLogPrefix(prefix.size, ends.head, ends.tail));
 }
 
 }  // namespace waybill

@@ -1,78 +1,80 @@
-// The files of a rotated log. Their contents identify them, because a rotation may rename, copy or
-// compress a file, and inode numbers are reused.
+// One file of a followed log.
 #pragma once
 
 #include <sys/stat.h>
 
 #include <cstdint>
 #include <string>
-#include <vector>
+#include <tuple>
 
-#include "common/bytes.h"
+#include "cli/client/log_prefix.h"
+#include "event/input/decompressor.h"
 #include "process/system.h"
 
 namespace waybill {
 
-// The first bytes of some file.
-struct LogPrefix {
-  uint64_t size = 0;
-  uint64_t head_hash = 0;  // Of up to LogFile::kHeadSize first bytes.
-  uint64_t tail_hash = 0;  // Of up to LogFile::kTailSize last bytes.
+// Finds a file again after a rename. It says nothing about the contents.
+struct LogFileId {
+  bool operator==(const LogFileId&) const = default;
 
-  bool operator==(const LogPrefix&) const = default;
+  uint64_t inode = 0;
+  uint64_t generation = 0;  // Differs after a reuse of the inode. 0 if it is unknown.
 };
 
-// An open file. Offsets count from its first byte that is not NUL, because a writer without
-// O_APPEND continues a truncated file behind a hole.
+// The device, inode, size and modification time.
+using LogFileVersion = std::tuple<dev_t, ino_t, off_t, time_t, int64_t>;
+
+LogFileVersion GetLogFileVersion(const struct stat& status);
+
+// An open file, as it was when it was opened. The NUL bytes at both ends of an uncompressed one do
+// not count: a writer without O_APPEND continues a truncated file behind a hole, and a preallocated
+// file ends with one.
 class LogFile {
  public:
-  static constexpr size_t kHeadSize = 64 * kKiB;
-  static constexpr size_t kTailSize = kKiB;
-
   static StatusOr<LogFile> Open(const std::string& path);
   // The same file in its present state, even if it has been renamed or deleted.
   StatusOr<LogFile> Reopen() const;
 
-  // These describe the file as it was when it was opened.
-  const std::string& GetPath() const { return path_; }
+  const FileDescriptor& GetDescriptor() const { return file_; }
   const struct stat& GetStatus() const { return status_; }
-  uint64_t GetSize() const { return status_.st_size - start_offset_; }
-  bool IsCompressed() const { return is_compressed_; }
-  // Decompressed, and at most kHeadSize bytes.
-  const std::string& GetHead() const { return head_; }
+  LogFileId ReadId() const;
   bool IsSameFile(const struct stat& other) const {
     return status_.st_dev == other.st_dev && status_.st_ino == other.st_ino;
   }
+  // Whether it still has the size and the modification time of GetStatus.
+  bool IsUnchanged() const;
 
-  // Appends up to max_size bytes at offset to output.
+  ContentEncoding GetEncoding() const { return encoding_; }
+  bool IsCompressed() const { return encoding_ != ContentEncoding::kIdentity; }
+  // These describe the bytes before decompression.
+  uint64_t GetSize() const { return size_; }
+  const std::string& GetHead() const { return head_; }
+  const std::string& GetTail() const { return tail_; }
+  // A hash of those three and the modification time, which a rename keeps. It is not 0.
+  uint64_t ComputeStamp() const;
+
+  // These read the present bytes. Appends up to max_size of them to output.
   Status ReadBytes(uint64_t offset, size_t max_size, std::string& output) const;
-  // Fails with kOutOfRange if the file is shorter than size.
-  StatusOr<LogPrefix> ComputePrefix(uint64_t size) const;
-  // For a compressed file, whose size is unknown: the prefix that stands for all of it.
-  LogPrefix ComputeWholePrefix() const;
-  bool StartsWith(const LogPrefix& prefix) const;
-  // Whether prefix has all of this file, as far as the head of a compressed or shorter one shows.
-  bool IsWithin(const LogPrefix& prefix) const;
-  // Whether no process has the file open for writing, and it has been unchanged for a second.
-  bool IsComplete() const;
+  // Returns the head and the tail of the first size bytes, or shorter ones if it lacks them.
+  StatusOr<PrefixBuilder> ReadEnds(uint64_t size) const;
+  // Whether it has the head and the tail of prefix, which a truncation would have removed.
+  StatusOr<bool> HasEnds(const LogPrefix& prefix) const;
 
  private:
   LogFile(FileDescriptor file, std::string path) : file_(std::move(file)), path_(std::move(path)) {}
 
   static StatusOr<LogFile> Inspect(FileDescriptor descriptor, std::string path);
   Status SkipLeadingNuls();
-  Status ReadHead();
+  Status SkipTrailingNuls();
 
   FileDescriptor file_;
   std::string path_;
   struct stat status_{};
   uint64_t start_offset_ = 0;
-  bool is_compressed_ = false;
+  uint64_t size_ = 0;
+  ContentEncoding encoding_ = ContentEncoding::kIdentity;
   std::string head_;
+  std::string tail_;
 };
-
-// Returns the files beside path whose names are its own with a number, a date or "old" appended,
-// and optionally ".gz" or ".zst".
-StatusOr<std::vector<std::string>> ListRotatedPaths(const std::string& path);
 
 }  // namespace waybill

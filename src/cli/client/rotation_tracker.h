@@ -1,66 +1,75 @@
+// Decides what to read next. It has two rules, and duplicates are harmless:
+// - It skips only text whose size and checksum equal those of a position that has been sent.
+// - Text that it has seen and not finished stays in some file, or it reports a gap.
+// See journal/followed-file-identity.md.
 #pragma once
 
-#include <map>
-#include <memory>
 #include <optional>
-#include <set>
 #include <string>
-#include <tuple>
 #include <vector>
 
-#include "cli/client/follow_checkpoint.h"
+#include "cli/client/log_directory.h"
 
 namespace waybill {
 
-// Finds the oldest file of a log that has unread bytes, by comparing the files' contents with the
-// positions that have been read. A file that matches none is read from its start.
 class RotationTracker {
  public:
   struct Selection {
-    std::shared_ptr<const LogFile> file;
-    FollowPosition position;
-    bool is_live = false;  // It has the followed name.
+    SharedTrackedFile tracked;
+    bool is_live = false;      // It has the followed name.
+    bool is_complete = false;  // Its writer has finished it.
+    TrackedFile::ReadState state;
   };
 
-  explicit RotationTracker(std::string path);
+  RotationTracker(std::string path, FollowEnvironment& environment)
+      : directory_(std::move(path), environment), environment_(environment) {}
 
   // Call one of these first.
-  Status SkipRotatedFiles();
-  Status Resume(FollowCheckpoint checkpoint);
+  Status SkipRotatedFiles() { return directory_.SkipRotatedFiles(); }
+  Status Resume(const FollowCheckpoint& checkpoint);
 
-  // Returns a rotated file with unread bytes, or else the live one, or nothing if it must wait.
+  // Returns the oldest rotated file with unread text, or else the live one, or nothing if it must
+  // wait. The file starts with the text of its position.
   StatusOr<std::optional<Selection>> SelectFile();
-  // Makes position the newest, instead of the one with old_prefix.
-  void ReplacePosition(const LogPrefix& old_prefix, const FollowPosition& position);
-  // SelectFile skips this rotated file until it changes or is complete.
-  void PostponeFile(const LogFile& file);
+  // Whether the first line of tracked, which is unread, may be the rest of another file's last.
+  bool MayStartWithinLine(const TrackedFile& tracked) const;
+  // The records of tracked before position are in batches.
+  void AdvancePosition(TrackedFile& tracked, const FollowPosition& position);
+  // The file has no further record in its present state.
+  static void PostponeFile(const Selection& selection, bool ends_within_line);
+  // All of text, which is that of file, is in batches.
+  static void FinishFile(TrackedFile& tracked, const LogFile& file, const LogPrefix& text);
 
-  const FollowCheckpoint& GetCheckpoint() const { return checkpoint_; }
-  // Empty if the live file exists.
-  std::string DescribeMissingFile() const;
+  LogDirectory& GetDirectory() { return directory_; }
+  const FollowPosition& GetLastPosition() const { return last_position_; }
+  FollowCheckpoint MakeCheckpoint() const;
+  std::vector<std::string> TakeGaps() { return std::exchange(gaps_, {}); }
+  // Says why the last SelectFile has returned nothing. It may be empty.
+  const std::string& DescribeWait() const { return wait_cause_; }
 
  private:
-  using FileVersion = std::tuple<dev_t, ino_t, off_t, time_t, int64_t>;
+  enum class Action : uint8_t { kRead, kSkip, kWait };
 
-  static FileVersion GetVersion(const struct stat& status);
+  std::vector<SharedTrackedFile> ListOpenRotatedFiles() const;
+  bool IsComplete(const TrackedFile& tracked) const;
+  bool IsBeingCompressed(const TrackedFile& tracked) const;
+  StatusOr<Action> ExamineRotatedFile(const Selection& selection);
+  // Returns whether the live file has all of the text of tracked. Finishes it once that is sent.
+  StatusOr<bool> SkipCopyOfLiveFile(TrackedFile& tracked, bool is_complete);
+  // Moves the file's position to the greatest one that its text proves. Returns false, without an
+  // effect, if the file has changed meanwhile.
+  StatusOr<bool> VerifyPosition(const Selection& selection);
+  // Returns false if it must wait for a compressor.
+  StatusOr<bool> AccountForMissingFiles();
+  StatusOr<bool> HasTextOf(const TrackedFile& tracked, const TrackedFile& missing) const;
+  void ReportGap(TrackedFile& missing);
+  void PruneFinishedFiles();
 
-  Status OpenLiveFile();
-  // Oldest first, and without those in finished_versions_.
-  StatusOr<std::vector<LogFile>> OpenRotatedFiles();
-  // Returns the position after which the file has nothing, or null.
-  FollowPosition* FindCoveringPosition(const LogFile& file);
-  // Returns the greatest position with which the file starts.
-  FollowPosition FindStartPosition(const LogFile& file) const;
-  void PrunePositions(std::vector<LogPrefix> used_prefixes);
-
-  std::string path_;
-  FollowCheckpoint checkpoint_;
-  std::shared_ptr<const LogFile> live_file_;
-  // Those that have had the followed name. They stay open until they are complete and read.
-  std::vector<std::shared_ptr<const LogFile>> renamed_files_;
-  std::map<FileVersion, LogPrefix> finished_versions_;
-  std::set<FileVersion> postponed_versions_;
-  LogPrefix last_lost_prefix_;
+  LogDirectory directory_;
+  FollowEnvironment& environment_;
+  FollowPosition last_position_;
+  std::vector<std::string> gaps_;
+  std::string wait_cause_;
 };
 
 }  // namespace waybill

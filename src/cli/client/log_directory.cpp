@@ -1,0 +1,292 @@
+#include "cli/client/log_directory.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "event/utf8.h"
+
+namespace waybill {
+namespace {
+
+// Returns nothing if a rotation has removed the name.
+StatusOr<std::optional<LogFile>> OpenIfPresent(const std::string& path) {
+  StatusOr<LogFile> file = LogFile::Open(path);
+  if (file.ok()) return *std::move(file);
+  if (std::error_code error;
+      absl::IsNotFound(file.status()) || (!std::filesystem::exists(path, error) && !error)) {
+    return std::nullopt;
+  }
+  return file.status();
+}
+
+bool HasRecord(std::string_view head) {
+  head = RemoveByteOrderMark(head);
+  return head.starts_with('{') ||
+         head.find_first_not_of("\r\n", head.find_first_of("\r\n")) != std::string_view::npos;
+}
+
+// NUL bytes may yet be overwritten, and fewer than four bytes may start a compressed file.
+LogPrefix ComputeStableText(const LogFile& file, std::string_view head) {
+  if (!file.IsCompressed() && file.GetSize() < 4) return {};
+  if (!file.IsCompressed() && head.find('\0') == std::string_view::npos &&
+      file.GetTail().find('\0') == std::string::npos) {
+    return MakeLogPrefix(file.GetSize(), head, file.GetTail());
+  }
+  head = head.substr(0, head.find('\0'));
+  return MakeLogPrefix(head.size(), head, head);
+}
+
+// It identifies a compressed file only by its head, and no text has this tail_hash.
+LogPrefix MakeHeadOnlyPrefix(std::string_view head) {
+  return {.size = head.size(), .head_hash = MakeLogPrefix(head.size(), head, "").head_hash};
+}
+
+absl::Time GetModificationTime(const struct stat& status) {
+  return absl::TimeFromTimespec(status.st_mtim);
+}
+
+}  // namespace
+
+Status LogDirectory::SkipRotatedFiles() {
+  RETURN_IF_ERROR(OpenLiveFile());
+  ASSIGN_OR_RETURN(const std::vector<ListedFile> listing, ListRotatedFiles(path_));
+  for (const ListedFile& listed : listing) {
+    ASSIGN_OR_RETURN(const std::optional<LogFile> file, OpenIfPresent(listed.path));
+    if (!file || FindOpenFile(file->GetStatus())) continue;
+    ASSIGN_OR_RETURN(const std::string head, ReadTextHead(*file));
+    TrackedFile& tracked = *files_.emplace_back(std::make_shared<TrackedFile>());
+    tracked.seen_text = file->IsCompressed()
+                            ? MakeHeadOnlyPrefix(head)
+                            : MakeLogPrefix(file->GetSize(), head, file->GetTail());
+    tracked.is_finished = true;
+    tracked.stamp = file->ComputeStamp();
+  }
+  return OkStatus();
+}
+
+StatusOr<std::vector<std::string>> LogDirectory::RestoreFiles(
+    const std::vector<FollowedFile>& files) {
+  for (const FollowedFile& file : files) {
+    files_.push_back(std::make_shared<TrackedFile>(TrackedFile{file}));
+  }
+  std::vector<std::string> gaps;
+  RETURN_IF_ERROR(RestoreCompressedFiles());
+  RETURN_IF_ERROR(ScanFiles().status());
+  RETURN_IF_ERROR(OpenRenamedFiles(gaps));
+  return gaps;
+}
+
+// Release 4.0 has recorded a compressed file only by its head. That identifies it if no other file
+// of the log has that head.
+Status LogDirectory::RestoreCompressedFiles() {
+  const auto is_head_only = [](const SharedTrackedFile& file) {
+    return file->is_finished && file->stamp == 0 && file->seen_text.size > 0 &&
+           file->seen_text.tail_hash == 0;
+  };
+  if (std::ranges::none_of(files_, is_head_only)) return OkStatus();
+  ASSIGN_OR_RETURN(std::vector<ListedFile> listing, ListRotatedFiles(path_));
+  listing.push_back({path_});
+  std::multimap<uint64_t, uint64_t> stamps;  // By head_hash, and 0 for an uncompressed file.
+  for (const ListedFile& listed : listing) {
+    ASSIGN_OR_RETURN(const std::optional<LogFile> file, OpenIfPresent(listed.path));
+    if (!file) continue;
+    ASSIGN_OR_RETURN(const std::string head, ReadTextHead(*file));
+    stamps.emplace(MakeHeadOnlyPrefix(head).head_hash,
+                   file->IsCompressed() ? file->ComputeStamp() : 0);
+  }
+  for (const SharedTrackedFile& file : files_) {
+    const uint64_t head_hash = file->seen_text.head_hash;
+    const auto has_same_head = [&](const auto& other) {
+      return other->seen_text.head_hash == head_hash;
+    };
+    if (is_head_only(file) && stamps.count(head_hash) == 1 &&
+        std::ranges::count_if(files_, has_same_head) == 1) {
+      file->stamp = stamps.find(head_hash)->second;
+    }
+  }
+  return OkStatus();
+}
+
+// Finds the unfinished files that have been renamed to anything else during a stop.
+Status LogDirectory::OpenRenamedFiles(std::vector<std::string>& gaps) {
+  ASSIGN_OR_RETURN(const std::vector<ListedFile> listing, ListSiblingFiles(path_));
+  std::vector<const ListedFile*> renamed_files;
+  for (const ListedFile& listed : listing) {
+    const auto missing = std::ranges::find_if(files_, [&](const SharedTrackedFile& file) {
+      return file->IsMissing() && file->id.inode == listed.status.st_ino;
+    });
+    if (missing == files_.end() || FindOpenFile(listed.status)) continue;
+    StatusOr<LogFile> file = LogFile::Open(listed.path);
+    if (!file.ok()) continue;
+    // The inode may belong to another file by now.
+    const bool has_same_id = (*missing)->id.generation != 0 && (*missing)->id == file->ReadId();
+    const LogPrefix& text = (*missing)->seen_text;
+    if (!has_same_id && (text.size == 0 || !file->HasEnds(text).value_or(false))) continue;
+    RETURN_IF_ERROR(AddFile(*std::move(file), listed.path));
+    renamed_files.push_back(&listed);
+  }
+  for (const ListedFile& listed : listing) {
+    const auto renamed = std::ranges::find_if(renamed_files, [&](const ListedFile* file) {
+      return HasSameNamePattern(file->path, listed.path) &&
+             GetModificationTime(file->status) <= GetModificationTime(listed.status);
+    });
+    if (renamed == renamed_files.end() || FindOpenFile(listed.status) ||
+        listed.status.st_size == 0) {
+      continue;
+    }
+    gaps.push_back(fmt::format(
+        "{}: it has been renamed to {}, and {} may be a later rotation, which is not read because "
+        "of its name; ingest that file",
+        path_, (*renamed)->path, listed.path));
+    for (const SharedTrackedFile& file : files_) file->follows_gap = file->file != nullptr;
+  }
+  return OkStatus();
+}
+
+StatusOr<bool> LogDirectory::ScanFiles() {
+  // In this order: a copy is complete before its original is truncated, and once the live file has
+  // a line, its writer has finished the previous one.
+  RETURN_IF_ERROR(OpenLiveFile());
+  RETURN_IF_ERROR(UpdateOpenFiles());
+  ASSIGN_OR_RETURN(const std::vector<ListedFile> listing, ListRotatedFiles(path_));
+  RETURN_IF_ERROR(OpenRotatedFiles(listing));
+  ASSIGN_OR_RETURN(const std::vector<ListedFile> second_listing, ListRotatedFiles(path_));
+  const auto is_same_entry = [](const ListedFile& left, const ListedFile& right) {
+    return left.path == right.path && left.status.st_ino == right.status.st_ino;
+  };
+  return std::ranges::equal(listing, second_listing, is_same_entry) && !HasNewLiveFile();
+}
+
+bool LogDirectory::HasNewLiveFile() const {
+  struct stat status{};
+  if (stat(path_.c_str(), &status) != 0) return live_file_ != nullptr;
+  return !live_file_ || !live_file_->file->IsSameFile(status);
+}
+
+bool LogDirectory::IsUnchangedFor(const struct stat& status, FollowEnvironment::Time first_time,
+                                  std::chrono::seconds duration) const {
+  return environment_.GetTime() - first_time >= duration ||
+         environment_.GetWallTime() - GetModificationTime(status) >= absl::FromChrono(duration);
+}
+
+Status LogDirectory::AddFile(LogFile file, std::string path) {
+  const auto tracked = std::make_shared<TrackedFile>();
+  tracked->id = file.ReadId();
+  tracked->path = std::move(path);
+  RETURN_IF_ERROR(UpdateFile(*tracked, std::make_shared<LogFile>(std::move(file))).status());
+  files_.push_back(tracked);
+  return OkStatus();
+}
+
+StatusOr<bool> LogDirectory::UpdateFile(TrackedFile& tracked,
+                                        const std::shared_ptr<const LogFile>& file) {
+  const FollowEnvironment::Time now = environment_.GetTime();
+  const bool has_changed =
+      !tracked.file || tracked.file->GetSize() != file->GetSize() ||
+      GetLogFileVersion(tracked.file->GetStatus()) != GetLogFileVersion(file->GetStatus());
+  std::string head = tracked.head;
+  if (has_changed || !file->IsCompressed()) {
+    ASSIGN_OR_RETURN(head, ReadTextHead(*file));
+  }
+  bool has_seen_text = tracked.seen_text.MatchesHead(head);
+  if (has_seen_text && !file->IsCompressed()) {
+    ASSIGN_OR_RETURN(has_seen_text, file->HasEnds(tracked.seen_text));
+  }
+  if (!has_seen_text) {
+    tracked.file = nullptr;
+    return false;
+  }
+  if (const LogPrefix text = ComputeStableText(*file, head); text.size > tracked.seen_text.size) {
+    tracked.seen_text = text;
+    tracked.has_record = HasRecord(head);
+  }
+  if (has_changed) tracked.change_time = now;
+  if (!file->IsCompressed() && (!tracked.file || now - tracked.sample_time >= kNulRangeTimeout)) {
+    tracked.settled_size = std::exchange(tracked.sampled_size, file->GetSize());
+    tracked.sample_time = now;
+  }
+  tracked.file = file;
+  tracked.head = std::move(head);
+  return true;
+}
+
+Status LogDirectory::UpdateOpenFiles() {
+  for (const SharedTrackedFile& tracked : std::vector(files_)) {
+    if (!tracked->file || tracked == live_file_) continue;
+    ASSIGN_OR_RETURN(LogFile reopened, tracked->file->Reopen());
+    const auto file = std::make_shared<LogFile>(std::move(reopened));
+    ASSIGN_OR_RETURN(const bool is_intact, UpdateFile(*tracked, file));
+    if (!is_intact) RETURN_IF_ERROR(AddFile(std::move(*file), tracked->path));
+  }
+  return OkStatus();
+}
+
+Status LogDirectory::OpenLiveFile() {
+  ASSIGN_OR_RETURN(std::optional<LogFile> opened, OpenIfPresent(path_));
+  if (live_file_ && !(opened && opened->IsSameFile(live_file_->file->GetStatus()))) {
+    live_file_->is_live = false;
+    live_file_->change_time = environment_.GetTime();
+  }
+  live_file_ = nullptr;
+  if (!opened) return OkStatus();
+  const auto file = std::make_shared<LogFile>(*std::move(opened));
+  SharedTrackedFile tracked = FindOpenFile(file->GetStatus());
+  ASSIGN_OR_RETURN(const bool is_intact, tracked ? UpdateFile(*tracked, file) : false);
+  if (!is_intact) {
+    RETURN_IF_ERROR(AddFile(std::move(*file), path_));
+    tracked = files_.back();
+  }
+  tracked->is_live = tracked->was_live = true;
+  tracked->path = path_;
+  live_file_ = std::move(tracked);
+  return OkStatus();
+}
+
+Status LogDirectory::OpenRotatedFiles(const std::vector<ListedFile>& listing) {
+  std::set<uint64_t> finished_stamps;
+  for (const SharedTrackedFile& file : files_) finished_stamps.insert(file->stamp);
+  std::set<std::string_view> paths;
+  for (const ListedFile& listed : listing) paths.insert(listed.path);
+  const auto old_versions = std::exchange(finished_versions_, {});
+  const auto old_outputs = std::exchange(compressor_outputs_, {});
+  present_stamps_.clear();
+  for (const auto& [path, status] : listing) {
+    if (const SharedTrackedFile tracked = FindOpenFile(status)) {
+      if (tracked != live_file_) tracked->path = path;
+      continue;
+    }
+    const LogFileVersion version = GetLogFileVersion(status);
+    if (const auto entry = old_versions.find(version); entry != old_versions.end()) {
+      present_stamps_.insert(finished_versions_.insert(*entry).first->second);
+      continue;
+    }
+    // A compressor removes its input only when its output is complete.
+    if (const std::string input_path = RemoveCompressionExtension(path);
+        input_path != path && paths.contains(input_path)) {
+      const auto entry = old_outputs.find(version);
+      const auto first_time = entry == old_outputs.end() ? environment_.GetTime() : entry->second;
+      if (!IsUnchangedFor(status, first_time, kCompressorTimeout)) {
+        compressor_outputs_[version] = first_time;
+        continue;
+      }
+    }
+    ASSIGN_OR_RETURN(std::optional<LogFile> file, OpenIfPresent(path));
+    if (!file || FindOpenFile(file->GetStatus())) continue;
+    if (const uint64_t stamp = file->ComputeStamp(); finished_stamps.contains(stamp)) {
+      finished_versions_[GetLogFileVersion(file->GetStatus())] = stamp;
+      present_stamps_.insert(stamp);
+    } else {
+      RETURN_IF_ERROR(AddFile(*std::move(file), path));
+    }
+  }
+  return OkStatus();
+}
+
+SharedTrackedFile LogDirectory::FindOpenFile(const struct stat& status) const {
+  const auto tracked = std::ranges::find_if(files_, [&](const SharedTrackedFile& candidate) {
+    return candidate->file && candidate->file->IsSameFile(status);
+  });
+  return tracked == files_.end() ? nullptr : *tracked;
+}
+
+}  // namespace waybill

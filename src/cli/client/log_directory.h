@@ -1,0 +1,106 @@
+// Finds the files of a followed log, and keeps each open until it is finished.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "cli/client/follow_checkpoint.h"
+#include "cli/client/follow_environment.h"
+#include "cli/client/log_names.h"
+#include "cli/client/log_text.h"
+
+namespace waybill {
+
+struct TrackedFile : FollowedFile {
+  // All that decides whether a rotated file has more to read: its version, GetSize, settled_size,
+  // and whether it is complete.
+  using ReadState = std::tuple<LogFileVersion, uint64_t, uint64_t, bool>;
+
+  // Whether it is unfinished, and has been truncated or not been found since a restart.
+  bool IsMissing() const { return !is_finished && !file; }
+
+  // These are set by LogDirectory.
+  std::shared_ptr<const LogFile> file;  // Null if it is finished or missing.
+  std::string path;
+  std::string head;  // Of its text.
+  // When a scan has first seen the present version, or the rotation.
+  FollowEnvironment::Time change_time;
+  // NUL bytes below this offset have had kNulRangeTimeout to be overwritten.
+  uint64_t settled_size = 0;
+  uint64_t sampled_size = 0;  // At sample_time.
+  FollowEnvironment::Time sample_time;
+
+  // These are set by RotationTracker.
+  std::deque<FollowPosition> earlier_positions;  // For a shorter copy.
+  std::optional<ReadState> verified_state;       // At the last pass over its text.
+  LogTextScan scan;
+  std::optional<LogPrefix> finished_text;  // Of a finished file that equals that version.
+  std::optional<ReadState> exhausted_state;
+  // Of the last comparison with the live file. The text is absent if that file lacks it.
+  std::optional<LogFileVersion> compared_version;
+  std::weak_ptr<const TrackedFile> compared_live_file;
+  std::optional<LogPrefix> copied_text;
+};
+
+using SharedTrackedFile = std::shared_ptr<TrackedFile>;
+
+class LogDirectory {
+ public:
+  // Writes to a network file system can become visible out of order.
+  static constexpr std::chrono::seconds kNulRangeTimeout{10};
+  // How long a compressor may pause before its output counts as damaged.
+  static constexpr std::chrono::seconds kCompressorTimeout{10};
+
+  LogDirectory(std::string path, FollowEnvironment& environment)
+      : path_(std::move(path)), environment_(environment) {}
+
+  // Call one of these first. The first finishes the rotated files without reading them.
+  Status SkipRotatedFiles();
+  // Returns a description of each file that may be a rotation, and is not read.
+  StatusOr<std::vector<std::string>> RestoreFiles(const std::vector<FollowedFile>& files);
+
+  // Opens the new files, and updates the others. Returns false if a rotation has overlapped it, so
+  // that it may have missed one.
+  StatusOr<bool> ScanFiles();
+  bool HasNewLiveFile() const;
+
+  const std::string& GetPath() const { return path_; }
+  std::vector<SharedTrackedFile>& GetFiles() { return files_; }
+  const std::vector<SharedTrackedFile>& GetFiles() const { return files_; }
+  // Null if no file has the followed name.
+  const SharedTrackedFile& GetLiveFile() const { return live_file_; }
+  // These describe the last scan.
+  bool HasFinishedFile(uint64_t stamp) const { return present_stamps_.contains(stamp); }
+  bool HasRunningCompressor() const { return !compressor_outputs_.empty(); }
+  // Whether a file has been unchanged for duration, by its modification time or since first_time.
+  bool IsUnchangedFor(const struct stat& status, FollowEnvironment::Time first_time,
+                      std::chrono::seconds duration) const;
+
+ private:
+  Status AddFile(LogFile file, std::string path);
+  // Makes tracked missing if file lacks the text that it has had. Returns whether it has that text.
+  StatusOr<bool> UpdateFile(TrackedFile& tracked, const std::shared_ptr<const LogFile>& file);
+  Status UpdateOpenFiles();
+  Status OpenLiveFile();
+  Status OpenRotatedFiles(const std::vector<ListedFile>& listing);
+  SharedTrackedFile FindOpenFile(const struct stat& status) const;
+  Status RestoreCompressedFiles();
+  Status OpenRenamedFiles(std::vector<std::string>& gaps);
+
+  std::string path_;
+  FollowEnvironment& environment_;
+  std::vector<SharedTrackedFile> files_;  // In the order of their discovery.
+  SharedTrackedFile live_file_;
+  std::map<LogFileVersion, uint64_t> finished_versions_;  // Their stamps.
+  std::set<uint64_t> present_stamps_;
+  // The compressed files whose input still exists, and when a scan has first seen that version.
+  std::map<LogFileVersion, FollowEnvironment::Time> compressor_outputs_;
+};
+
+}  // namespace waybill

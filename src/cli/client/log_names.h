@@ -1,0 +1,32 @@
+// The names that a rotation gives to a followed log.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <string>
+#include <vector>
+
+#include "common/status.h"
+
+namespace waybill {
+
+struct ListedFile {
+  std::string path;
+  struct stat status{};
+};
+
+// Returns the regular files beside path, and beside each target if it is a symbolic link, whose
+// names are its own with a number, a date or "old" appended, or with a number or a date before the
+// extension. Either may end with ".gz" or ".zst". As far as the names show, the oldest is first.
+StatusOr<std::vector<ListedFile>> ListRotatedFiles(const std::string& path);
+
+// Returns all regular files in those directories.
+StatusOr<std::vector<ListedFile>> ListSiblingFiles(const std::string& path);
+
+// Returns path without ".gz" or ".zst".
+std::string RemoveCompressionExtension(const std::string& path);
+
+// Whether the paths differ only in their numbers and their compression.
+bool HasSameNamePattern(const std::string& path, const std::string& other_path);
+
+}  // namespace waybill

@@ -1,0 +1,109 @@
+// The cases of a followed log that followed_log_model_test.cpp does not draw.
+#include "cli/client/followed_log.h"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "process/system.h"
+#include "support/encoded_text.h"
+#include "support/temporary_directory.h"
+
+namespace waybill {
+namespace {
+
+using namespace std::string_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class FollowedLogTest : public testing::Test, public FollowEnvironment {
+ protected:
+  Time GetTime() const override { return time_; }
+  void Sleep(std::chrono::milliseconds duration) override { time_ += 10 * duration; }
+  std::shared_ptr<void> StartPeriodicTask(std::function<void()> /*task*/) override { return {}; }
+
+  static void AppendText(const std::string& path, std::string_view text) {
+    std::ofstream(path, std::ios::app) << text;
+  }
+
+  // Runs the command for 30 s. Returns its records, a rejected one after "!", and then its gaps.
+  std::vector<std::string> FollowLog() {
+    const auto stream = OpenFollowedLog(path_, path_ + ".checkpoint", {}, 1000, *this).value();
+    std::vector<std::string> records;
+    for (const Time end_time = time_ + std::chrono::seconds(30); time_ < end_time;) {
+      const InputBatch batch = stream->ReadBatch().value();
+      for (size_t index = 0; index < batch.record_offsets.size(); ++index) {
+        records.push_back((batch.event_error.ok() ? "" : "!") +
+                          std::string(batch.GetRecordText(index).substr(0, 20)));
+      }
+    }
+    EXPECT_EQ(stream->ReleaseBatches(stream->GetBatchIndex()), OkStatus());
+    for (const std::string& gap : stream->TakeGaps()) records.push_back("gap: " + gap);
+    return records;
+  }
+
+  Time time_;
+  TemporaryDirectory directory_;
+  std::string path_ = directory_.GetPath() + "/scans.log";
+};
+
+TEST_F(FollowedLogTest, FileThatDiffersOnlyBetweenItsHeadAndTailIsRead) {
+  const std::string filler = fmt::format("{{\"a\":\"{}\"}}\n", std::string(70'000, 'x'));
+  AppendText(path_, filler + "{\"b\":1}\n" + filler);
+  EXPECT_EQ(FollowLog().size(), 3);
+  std::filesystem::rename(path_, path_ + ".1");
+  AppendText(path_, filler + "{\"b\":2}\n" + filler);
+  EXPECT_THAT(FollowLog(), testing::Contains("{\"b\":2}"));
+}
+
+TEST_F(FollowedLogTest, LastingNulRangeIsAGap) {
+  AppendText(path_, "shipment_id,event_time\na,1\n\0\0\0\0b,2\nc,3\n"s);
+  EXPECT_THAT(FollowLog(), ElementsAre("a,1", "!\0\0\0\0b,2"s, "c,3",
+                                       HasSubstr("line 3: a range of NUL bytes")));
+  EXPECT_THAT(FollowLog(), IsEmpty());
+}
+
+TEST_F(FollowedLogTest, FileThatIsDamagedInItsFirstBlockIsAGap) {
+  AppendText(path_, "{}\n");
+  FollowLog();
+  const std::string bytes = CompressZstd("{\"a\":1}\n");
+  AppendText(path_ + ".1.zst", bytes.substr(0, bytes.size() - 8));
+  EXPECT_THAT(FollowLog(), ElementsAre("!", HasSubstr("scans.log.1.zst: line 1: invalid zstd")));
+  EXPECT_THAT(FollowLog(), IsEmpty());
+}
+
+TEST_F(FollowedLogTest, EmptyFileIsFoundAfterARenameAndMissedAfterADeletion) {
+  AppendText(path_, "");
+  FollowLog();
+  AppendText(path_, "{\"a\":1}\n");
+  std::filesystem::rename(path_, directory_.GetPath() + "/archive");
+  AppendText(path_, "");
+  EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":1}"));
+  std::filesystem::remove(path_);
+  AppendText(path_, "{\"a\":2}\n");
+  EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":2}", HasSubstr("has no rotated copy")));
+}
+
+TEST_F(FollowedLogTest, LaterFileWithAnUnknownNameIsAGap) {
+  AppendText(path_, "{\"a\":1}\n");
+  FollowLog();
+  std::filesystem::rename(path_, directory_.GetPath() + "/scans-2.log");
+  AppendText(directory_.GetPath() + "/scans-1.log", "{\"a\":2}\n");
+  AppendText(path_, "{\"a\":3}\n");
+  EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":3}", HasSubstr("scans-1.log may be a later")));
+}
+
+TEST_F(FollowedLogTest, RowThatGrowsAfterItsRejectionIsReadWhole) {
+  AppendText(path_, "shipment_id,event_time\n12");
+  FollowLog();
+  std::filesystem::rename(path_, path_ + ".1");
+  AppendText(path_, "shipment_id,event_time\nb,2\n");
+  EXPECT_THAT(FollowLog(), testing::UnorderedElementsAre("!12", "b,2"));
+  AppendText(path_ + ".1", "34,1\n");
+  EXPECT_THAT(FollowLog(), ElementsAre("1234,1"));
+}
+
+}  // namespace
+}  // namespace waybill
