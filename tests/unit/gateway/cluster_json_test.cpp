@@ -67,7 +67,7 @@ TEST_F(ClusterJsonTest, AbsentMeasurementsAreNull) {
   EXPECT_EQ(GetValue("/traffic/writes/p99_ms"), Json());
 }
 
-TEST_F(ClusterJsonTest, HistoryKeepsTheLastSuccessOfEachKind) {
+TEST_F(ClusterJsonTest, HistoryKeepsTheLastSuccessAndFailureOfEachKind) {
   for (int id = 1; id <= 10; ++id) {
     proto::Operation& operation = *status_.add_operations()->mutable_operation();
     operation.set_id(id);
@@ -81,7 +81,7 @@ TEST_F(ClusterJsonTest, HistoryKeepsTheLastSuccessOfEachKind) {
   std::vector<int> ids;
   for (const Json& operation : document.at("finished_operations"))
     ids.push_back(operation.at("id"));
-  EXPECT_EQ(ids, std::vector({10, 9, 8, 7, 6, 2}));
+  EXPECT_EQ(ids, std::vector({10, 9, 8, 7, 6, 3, 2}));
 }
 
 TEST_F(ClusterJsonTest, DescribesAHealthyCluster) {
