@@ -7,19 +7,16 @@
 namespace waybill {
 namespace {
 
-// Returns nothing unless times determine the median of node_count clocks to within a minute.
-// own_time_us decides between the two middle values.
-std::optional<int64_t> ComputeMedianWallTime(std::vector<int64_t> times, size_t node_count,
-                                             int64_t own_time_us) {
-  const size_t majority_size = node_count / 2 + 1;
+// Returns nothing unless times determine the median of all clocks to within a minute.
+std::optional<int64_t> ComputeMedianWallTime(std::vector<int64_t> times, size_t majority_size) {
   if (times.size() < majority_size) return std::nullopt;
   std::ranges::sort(times);
-  // The median of all nodes is within these bounds, whatever the absent clocks show. The
-  // coordinator cannot choose between distant ones, since it may share the host of a wrong clock.
+  // The median of all nodes is within these bounds, whatever the absent clocks show.
   const int64_t lower_us = times[times.size() - majority_size];
   const int64_t upper_us = times[majority_size - 1];
   if (upper_us - lower_us > kMaxClockDifference / 1us) return std::nullopt;
-  return std::clamp(own_time_us, times[(times.size() - 1) / 2], times[times.size() / 2]);
+  // Most clocks have reached it. An erasure up to a later time would cover future events.
+  return lower_us;
 }
 
 }  // namespace
@@ -29,12 +26,10 @@ ClusterTime ComputeClusterTime(const NodeTracker& tracker, const Topology& topol
   const TimePoint now = clock.GetTime();
   const int64_t own_time_us = clock.GetWallTimeUs();
   std::vector<int64_t> dated_times;
-  size_t node_count = 0;
   size_t report_count = 0;
   size_t agreeing_count = 0;
   for (const proto::Process& process : topology.GetMessage().processes()) {
     if (process.role() != proto::ROLE_NODE || process.rpc_address().empty()) continue;
-    ++node_count;
     const NodeTracker::Heartbeat* const heartbeat = tracker.FindRecentHeartbeat(process);
     if (heartbeat == nullptr || !heartbeat->wall_time_us) continue;
     const std::optional<int64_t> dated_time_us = heartbeat->GetDatedWallTimeUs(now);
@@ -45,7 +40,7 @@ ClusterTime ComputeClusterTime(const NodeTracker& tracker, const Topology& topol
     agreeing_count += std::abs(time_us - own_time_us) <= kMaxClockDifference / 1us;
   }
   if (const auto median_us =
-          ComputeMedianWallTime(std::move(dated_times), node_count, own_time_us)) {
+          ComputeMedianWallTime(std::move(dated_times), tracker.GetMajoritySize(topology))) {
     return {.median_us = median_us};
   }
   // A majority of the reports would not do, because it may be a minority of all clocks.

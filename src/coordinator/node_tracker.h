@@ -66,6 +66,8 @@ class NodeTracker {
   // stored the retention of topology. The majority shares a node with that of any later
   // EstimateWallTimeUs, also on a regressed log, and the quorum with any survey of a recovery.
   Status CheckRetentionIsStored(const Topology& topology) const;
+  // More than half of the nodes, apart from those that are drained, empty and down.
+  size_t GetMajoritySize(const Topology& topology) const;
 
  private:
   struct HaltReason {
@@ -80,8 +82,6 @@ class NodeTracker {
   std::optional<TimePoint> FindSendTime(const proto::SyncRequest& request) const;
   // Whether every node that has ever registered is up.
   bool AreAllNodesUp(const Topology& topology) const;
-  // More than half of the nodes, apart from those that are drained, empty and down.
-  size_t GetMajoritySize(const Topology& topology) const;
 
   Clock& clock_;
   uint64_t clock_id_;  // Odd. It changes when the monotonic clock is found to have stopped.

@@ -167,7 +167,8 @@ class QuarantineRestore {
            .order = CanLowerOrder() ? &order_ : nullptr},
           [&](ReinsertedRows rows) { return WriteRowsAndKeepError(std::move(rows), write_error); });
       const Status status = counts.ok() ? counts->io_error : counts.status();
-      if (status.ok() && counts->description && counts->unreadable_count == 0) {
+      if (status.ok() && counts->description && counts->unreadable_count == 0 &&
+          counts->omitted_erasure_count == 0) {
         reinserted_parts_[counts->description->info.id] = counts->description->info;
       }
       const bool is_write_error = !write_error.ok() && status == write_error;

@@ -4,6 +4,7 @@
 
 #include "part/part_salvager.h"
 #include "repair/forked_ties.h"
+#include "storage/decided_entries.h"
 #include "storage/quarantine_contents.h"
 
 namespace waybill {
@@ -43,6 +44,16 @@ RowOrigin GetRowOrigin(const QuarantineEntry& entry, std::optional<ClusterId> or
                        ClusterId cluster_id) {
   const bool is_foreign = origin ? *origin != cluster_id : entry.is_imported;
   return is_foreign ? RowOrigin::kOtherCluster : RowOrigin::kThisCluster;
+}
+
+// A further event does no harm, but a further erasure destroys acknowledged ones. Another cluster's
+// must remove none of this one's events. An insert part that can no longer commit has either
+// failed, or its erasures are stored already.
+bool MayRepeatErasures(const QuarantineEntry& entry, RowOrigin origin,
+                       const RestoreOptions& options) {
+  if (origin == RowOrigin::kOtherCluster) return false;
+  return options.has_committed ||
+         (entry.record.cause.reason != QuarantineReason::kUncommitted && !IsDecidedEntry(entry));
 }
 
 // Collects the order changes for rows of entry that were stored already.
@@ -85,9 +96,9 @@ Task<Status> RestorePart(Runtime& runtime, const QuarantineEntry& entry,
     }
     rows.KeepRows([&](size_t, RowView row) { return options.hash_range.Contains(row.GetHash()); });
     const RowOrigin row_origin = GetRowOrigin(entry, origin, options.cluster_id);
-    // Another cluster's erasures must remove none of this one's events.
-    if (options.order && row_origin == RowOrigin::kOtherCluster) {
-      rows.KeepRows([](size_t, RowView row) { return !IsErasureRow(row); });
+    if (!MayRepeatErasures(entry, row_origin, options)) {
+      counts.omitted_erasure_count +=
+          rows.KeepRows([](size_t, RowView row) { return !IsErasureRow(row); });
     }
     if (rows.bytes.empty()) continue;
     if (options.order) {

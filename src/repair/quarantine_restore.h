@@ -24,6 +24,7 @@ struct RestoreCounts {
   bool is_unreadable_count_exact = true;  // Without a footer, it is a lower bound.
   uint64_t unconfirmed_count = 0;         // As in SalvageResponse.
   uint64_t uncertain_count = 0;           // As in WriteResult.
+  uint64_t omitted_erasure_count = 0;     // As in SalvageResponse.
 };
 
 struct RestoreOptions {

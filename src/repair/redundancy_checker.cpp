@@ -60,7 +60,9 @@ Task<Status> RedundancyChecker::CheckEntry(QuarantineEntry entry) {
       const RestoreCounts counts,
       co_await RestoreQuarantineEntry(
           context_.runtime, entry,
-          {.allows_foreign = true, .get_cutoff = [this] { return context_.topology->GetCutoff(); }},
+          {.cluster_id = context_.topology->GetClusterId(),
+           .allows_foreign = true,
+           .get_cutoff = [this] { return context_.topology->GetCutoff(); }},
           [this](ReinsertedRows rows) { return RequireStoredRows(std::move(rows.bytes)); }));
   co_return counts.io_error;
 }

@@ -43,6 +43,7 @@ void FillProgress(const RestoreCounts& counts, proto::SalvageResponse& progress)
   progress.set_unreadable_count(counts.unreadable_count);
   progress.set_unconfirmed_count(counts.unconfirmed_count);
   progress.set_expired_count(counts.expired_count);
+  progress.set_omitted_erasure_count(counts.omitted_erasure_count);
   progress.set_is_unreadable_count_exact(counts.is_unreadable_count_exact);
   progress.set_token_index(counts.token_index);
   progress.set_token_history_id(counts.token_history_id);

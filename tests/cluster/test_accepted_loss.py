@@ -89,6 +89,18 @@ def test_accepted_loss_salvages_events_and_unblocks_the_shard(cluster, tmp_path)
     assert export_lines(cluster) == all_lines
 
 
+def test_verify_fails_while_a_part_is_pending(cluster):
+    save_bulk_events(cluster)
+    cluster.run_command("local", "stop", *NODE_NAMES)
+    damage_every_copy(cluster)
+    [part] = cluster.run_json_command("accept-loss", "--shard=1", "--dry-run")["parts"]
+    body = {"shard": 1, "parts": [part["id"]], "confirm": True}
+    assert not cluster.get_api().run_query("/v1/parts/accept-loss", body).parse_json()["finished"]
+    cluster.run_command("verify", expected_exit_code=1)
+    cluster.run_command("accept-loss", "--shard=1", "--yes")
+    cluster.run_command("verify")
+
+
 def test_copy_that_returns_after_the_loss_is_quarantined(cluster, tmp_path):
     save_bulk_events(cluster)
     all_lines = export_lines(cluster)

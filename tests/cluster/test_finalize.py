@@ -266,7 +266,6 @@ def test_finalize_names_a_launcher_that_was_rolled_back(cluster):
         assert finalize_upgrade(cluster)["cluster_version"] == CURRENT_VERSION
 
 
-@pytest.mark.soak
 @mark_known_issue("finalize does not check an etcd launcher that is down")
 def test_finalize_names_a_stopped_launcher_of_the_previous_release(cluster):
     cluster.run_command("local", "stop", "etcd-1")

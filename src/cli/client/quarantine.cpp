@@ -98,8 +98,8 @@ Task<StatusOr<Json>> RestoreEntries(Runtime& runtime, const QuarantineOptions& o
     if (!HasFailed(entry)) restored_ids.insert(FormatCell(entry, "id"));
     report["entries"].push_back(entry);
   }
-  for (const char* key :
-       {"inserted", "duplicates", "uncertain_duplicates", "expired", "unreadable"}) {
+  for (const char* key : {"inserted", "duplicates", "uncertain_duplicates", "expired",
+                          "omitted_erasures", "unreadable"}) {
     uint64_t sum = 0;
     for (const Json& entry : report["entries"]) sum += GetCount(entry, key);
     report[key] = sum;
@@ -176,6 +176,12 @@ std::string FormatRestoration(const Json& report) {
   if (const uint64_t count = GetCount(report, "expired"); count > 0) {
     text +=
         fmt::format("Skipped {} older than the retention cutoff.\n", FormatCount(count, "event"));
+  }
+  if (const uint64_t count = GetCount(report, "omitted_erasures"); count > 0) {
+    text += fmt::format(
+        "Skipped {} from another cluster or from a request that may have failed. Any events that "
+        "they name were not erased by this command.\n",
+        FormatCount(count, "erasure"));
   }
   return text;
 }

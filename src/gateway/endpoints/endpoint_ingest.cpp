@@ -126,14 +126,16 @@ Task<StatusOr<ParsedBatch>> ParseNewEvents(EndpointCall& call, std::string body,
 }
 
 // Covers the body, so that another batch with the same key finds no receipt.
-Task<std::optional<uint64_t>> ComputeRequestDigest(WorkerPool& workers, ServerRequest& request) {
+Task<std::optional<uint64_t>> ComputeRequestDigest(EndpointCall& call) {
+  ServerRequest& request = call.request;
   if (request.idempotency_key.empty()) co_return std::nullopt;
-  const uint64_t seed = ComputeChecksum(request.idempotency_key);
+  // A retraction can have the key and the body of the batch that it retracts.
+  const uint64_t seed = ComputeChecksum(request.idempotency_key) + uint64_t{IsRetraction(call)};
   if (request.body.size() <= kMaxInlineHashSize) co_return ComputeChecksum(request.body, seed);
   // The job may outlive a cancelled request.
   const auto body = std::make_shared<std::string>(std::move(request.body));
   const uint64_t digest = co_await RunOnWorker(
-      workers, Lane::kCompute, [body, seed] { return ComputeChecksum(*body, seed); });
+      call.runtime.workers, Lane::kCompute, [body, seed] { return ComputeChecksum(*body, seed); });
   request.body = std::move(*body);
   co_return digest;
 }
@@ -191,8 +193,7 @@ EndpointResult IngestEvents(EndpointCall& call) {
   if (options.time_zone) {
     options.changed_times = co_await offset_recorder.FetchChangedTimes(*options.time_zone);
   }
-  const std::optional<uint64_t> request_digest =
-      co_await ComputeRequestDigest(call.runtime.workers, call.request);
+  const std::optional<uint64_t> request_digest = co_await ComputeRequestDigest(call);
   const auto reservation = std::make_shared<Reservation>(std::move(call.request.body_reservation));
   StatusOr<ParsedBatch> batch =
       co_await ParseNewEvents(call, std::move(call.request.body), options, reservation);

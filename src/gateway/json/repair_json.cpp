@@ -94,6 +94,7 @@ Json RenderSalvageProgress(const proto::SalvageRequest& request,
   } else {
     document["readable"] = progress.inserted_count();
   }
+  document["omitted_erasures"] = progress.omitted_erasure_count();
   document["unreadable"] = progress.unreadable_count();
   document["unreadable_is_exact"] = progress.is_unreadable_count_exact();
   document["footer"] = Json();

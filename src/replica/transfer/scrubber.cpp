@@ -368,6 +368,11 @@ Task<Status> Scrubber::WaitUntilHealed(LogIndex version, proto::VerifyResponse& 
       if (++missing_count <= kMaxReportedFindings) ToProto(id, progress.add_missing_parts());
       if (part.is_unavailable) ++unavailable_count;
     }
+    // Reads fail until their rows have been inserted again.
+    for (const auto& [id, entry] : state_.GetManifest().GetPendingParts()) {
+      if (++missing_count <= kMaxReportedFindings) ToProto(id, progress.add_missing_parts());
+      ++unavailable_count;
+    }
     progress.set_missing_part_count(missing_count);
     if (missing_count == 0) co_return OkStatus();
     if (missing_count < min_missing_count) progress_time = context_.GetTime();

@@ -145,8 +145,12 @@ void OperatorClient::CheckRestoredRows(std::string_view rows,
   const auto may_be_skipped = [this](RowView row) {
     return row.GetTime() < model_.GetIngestCutoff();
   };
-  if (response.inserted_count() + response.duplicate_count() + response.expired_count() !=
+  if (response.inserted_count() + response.duplicate_count() + response.expired_count() +
+              response.omitted_erasure_count() !=
           row_list.size() ||
+      (response.omitted_erasure_count() != 0 &&
+       std::cmp_not_equal(response.omitted_erasure_count(),
+                          std::ranges::count_if(row_list, IsErasureRow))) ||
       std::cmp_greater(response.expired_count(), std::ranges::count_if(row_list, may_be_skipped))) {
     verdict_.ReportSafetyViolation(
         "restore", "{} rows gave inserted_count {}, duplicate_count {} and expired_count {}",
@@ -156,6 +160,7 @@ void OperatorClient::CheckRestoredRows(std::string_view rows,
   world_.IncrementCounter("retention.skipped_by_restore", response.expired_count());
   for (const RowView row : row_list) {
     if (response.expired_count() > 0 && may_be_skipped(row)) continue;
+    if (response.omitted_erasure_count() > 0 && IsErasureRow(row)) continue;
     ModelEvent* const event = model_.FindEvent(row);
     if (event != nullptr && event->IsErasedAt(response.token_index())) continue;
     if (event == nullptr || !event->IsCommitted() ||

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string_view>
+
+#include "storage/quarantine.h"
+
+namespace waybill {
+
+// Ends the detail of an insert part that a replica of a confirmed shard has quarantined.
+inline constexpr std::string_view kDecidedDetailSuffix = "and can no longer commit";
+
+// From cluster version 4, the manifest had the rows of such an entry if they had been acknowledged:
+// a shard is confirmed only after one of any two holders has inserted its undecided parts again.
+inline bool IsDecidedEntry(const QuarantineEntry& entry) {
+  return entry.record.cause.detail.ends_with(kDecidedDetailSuffix);
+}
+
+}  // namespace waybill
