@@ -27,7 +27,7 @@ StatusOr<int64_t> ParseTimestamp(std::string_view text,
                                  TimeCover* local_times = nullptr);
 
 // The same for a client's time, which may also lack its seconds, have a decimal comma or a space
-// before its offset, or end with UTC or GMT. Queries read stored text only with ParseTimestamp.
+// before its offset, or end with UTC or GMT.
 StatusOr<int64_t> ParseInputTime(std::string_view text,
                                  const std::optional<absl::TimeZone>& time_zone = std::nullopt,
                                  TimeCover* local_times = nullptr);

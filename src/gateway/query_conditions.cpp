@@ -172,6 +172,16 @@ Status ResolveLocalBounds(const Parameters& parameters, absl::TimeZone time_zone
   return OkStatus();
 }
 
+// Only a bound may be a date alone.
+StatusOr<std::string> ConvertTime(const Parameters& parameters, const proto::Condition& condition,
+                                  std::string_view text,
+                                  const std::optional<absl::TimeZone>& time_zone) {
+  ASSIGN_OR_RETURN(const int64_t time_us, IsRange(condition)
+                                              ? parameters.ParseBound(text, time_zone)
+                                              : parameters.ParseTime(text, time_zone));
+  return EncodeTimeCell(time_us);
+}
+
 // A name such as Event_Time is the extra field in the events that have it, and otherwise
 // event_time.
 Status ResolveAmbiguousTimeCondition(const Parameters& parameters, proto::Condition& condition,
@@ -180,11 +190,12 @@ Status ResolveAmbiguousTimeCondition(const Parameters& parameters, proto::Condit
   Status parse_status;
   // The values were read as those of an extra field.
   const auto convert_cell = [&](std::string& cell) {
-    const StatusOr<int64_t> time_us = parameters.ParseTime(
+    const StatusOr<std::string> time_cell = ConvertTime(
+        parameters, condition,
         cell.starts_with('"') ? GetJsonContents(cell) : std::string_view(cell), time_zone);
-    parse_status.Update(time_us.status());
-    if (time_us.ok()) cell = EncodeTimeCell(*time_us);
-    return time_us.ok();
+    parse_status.Update(time_cell.status());
+    if (time_cell.ok()) cell = *time_cell;
+    return time_cell.ok();
   };
   proto::Condition time_condition;
   time_condition.set_field("event_time");
@@ -209,10 +220,7 @@ Status ResolveAmbiguousTimeCondition(const Parameters& parameters, proto::Condit
 Status ResolveTimeCondition(const Parameters& parameters, proto::Condition& condition) {
   ASSIGN_OR_RETURN(const auto time_zone, parameters.GetTimeZone());
   const auto convert_cell = [&](std::string& cell) -> Status {
-    ASSIGN_OR_RETURN(const int64_t time_us, condition.cells().empty()
-                                                ? parameters.ParseBound(cell, time_zone)
-                                                : parameters.ParseTime(cell, time_zone));
-    cell = EncodeTimeCell(time_us);
+    ASSIGN_OR_RETURN(cell, ConvertTime(parameters, condition, cell, time_zone));
     return OkStatus();
   };
   for (std::string& cell : *condition.mutable_cells()) RETURN_IF_ERROR(convert_cell(cell));

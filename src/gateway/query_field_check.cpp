@@ -11,6 +11,7 @@
 
 #include "event/event_parser.h"
 #include "event/json_text.h"
+#include "gateway/read_request.h"
 #include "query/field_path.h"
 #include "query/query_limits.h"
 #include "query/time_bucket.h"
@@ -30,33 +31,69 @@ bool ResemblesTimeBucket(const std::string& name) {
          std::ranges::count(kUnsupportedUnits, lowercase_name) > 0;
 }
 
-NameErrors ListNameErrors(const QueryBody& body) {
-  NameErrors names;
-  const auto add_refusal = [&](const std::string& name, std::string_view rule) {
-    names[name] =
-        MakeError(StatusCode::kInvalidArgument, "no selected event has this field, and {}", rule);
-  };
-  const auto add_name = [&](const std::string& name, bool is_group_key) {
-    if (is_group_key && TimeBuckets::IsUnitName(name, body.filter.matching())) return;
-    if (ResemblesTimeBucket(name)) {
-      add_refusal(name,
-                  R"(the time buckets are minute, hour, day, week, month and year, in "group_by"; )"
-                  R"(select times with "from" and "to")");
-    } else if (HasUnsupportedPathSyntax(name)) {
-      add_refusal(name, "a path has only the steps .KEY, [INDEX] and []");
-    } else if (name == "*") {
-      add_refusal(name, R"(a name has no wildcards; the aggregate "count" counts all events)");
-    } else if (name.starts_with(' ') || name.ends_with(' ')) {
-      add_refusal(name, "the spaces around a name are part of it");
-    }
-  };
-  for (const auto& condition : body.filter.conditions()) add_name(condition.field(), false);
-  for (const auto& condition : body.filter.latest().conditions()) {
-    add_name(condition.field(), false);
+struct NameUse {
+  std::string name;
+  std::string path;  // From the event. It differs from name within a "match".
+  bool is_group_key = false;
+  // A result with values shows that an event has the field.
+  bool is_required = true;
+};
+
+void AppendNameUses(const proto::Condition& condition, const NameUse* parent,
+                    std::vector<NameUse>& uses) {
+  const bool has_extra_condition = condition.has_extra_condition();
+  const proto::Condition& own = has_extra_condition ? condition.extra_condition() : condition;
+  NameUse use{.name = own.field(),
+              .path = own.field(),
+              .is_required = !has_extra_condition && !own.is_negated() && !own.accepts_absent()};
+  if (parent != nullptr) {
+    use.path = fmt::format("{}{}{}", parent->path, use.name.starts_with('.') ? "" : ".", use.name);
+    use.is_required &= parent->is_required;
   }
-  if (!body.grouping) return names;
-  for (const auto& aggregate : body.grouping->aggregates()) add_name(aggregate.field(), false);
-  for (const std::string& key : body.grouping->keys()) add_name(key, true);
+  if (use.path.size() <= kMaxFieldNameSize) uses.push_back(use);
+  for (const proto::Condition& member : own.element().conditions()) {
+    AppendNameUses(member, &use, uses);
+  }
+}
+
+std::vector<NameUse> ListNameUses(const QueryBody& body) {
+  std::vector<NameUse> uses;
+  for (const auto* conditions : {&body.filter.conditions(), &body.filter.latest().conditions()}) {
+    for (const auto& condition : *conditions) AppendNameUses(condition, nullptr, uses);
+  }
+  if (!body.grouping) return uses;
+  for (const auto& aggregate : body.grouping->aggregates()) {
+    if (!aggregate.field().empty()) uses.push_back({aggregate.field(), aggregate.field()});
+  }
+  for (const std::string& key : body.grouping->keys()) {
+    uses.push_back({.name = key, .path = key, .is_group_key = true});
+  }
+  return uses;
+}
+
+// Returns the rule that the name violates unless it is that of a field, or an empty string.
+std::string_view FindViolatedRule(const NameUse& use, proto::FieldMatching matching) {
+  const std::string& name = use.name;
+  if (use.is_group_key && TimeBuckets::IsUnitName(name, matching)) return {};
+  if (name == use.path && ResemblesTimeBucket(name)) {
+    return R"(the time buckets are minute, hour, day, week, month and year, in "group_by"; )"
+           R"(select times with "from" and "to")";
+  }
+  if (HasUnsupportedPathSyntax(name)) return "a path has only the steps .KEY, [INDEX] and []";
+  if (name == "*") return R"(a name has no wildcards; the aggregate "count" counts all events)";
+  if (name.starts_with(' ') || name.ends_with(' '))
+    return "the spaces around a name are part of it";
+  return {};
+}
+
+NameErrors ListNameErrors(const QueryBody& body, const FieldEvidence& evidence) {
+  NameErrors names;
+  for (const NameUse& use : ListNameUses(body)) {
+    const std::string_view rule = FindViolatedRule(use, body.filter.matching());
+    if (rule.empty() || (use.is_required && evidence.has_values)) continue;
+    names[use.path] =
+        MakeError(StatusCode::kInvalidArgument, "no selected event has this field, and {}", rule);
+  }
   return names;
 }
 
@@ -91,20 +128,23 @@ Status FindRefusal(const NameErrors& names, const FieldNames& fields) {
 }
 
 Task<Status> CheckNames(QueryRouter& queries, const QueryBody& body, NameErrors names,
-                        proto::FieldMatching matching, Duration timeout) {
+                        proto::FieldMatching matching, TimeRange sample_times, Duration timeout) {
   if (names.empty()) co_return OkStatus();
   proto::AggregateRequest request;
   *request.mutable_options() = body.options;
   request.mutable_grouping()->set_matching(matching);
   request.mutable_filter()->set_matching(body.filter.matching());
   for (const proto::Condition& condition : body.filter.conditions()) {
-    if (!names.contains(condition.field()) &&
-        !names.contains(condition.extra_condition().field())) {
+    std::vector<NameUse> uses;
+    AppendNameUses(condition, nullptr, uses);
+    if (std::ranges::none_of(uses, [&](const NameUse& use) { return names.contains(use.path); })) {
       *request.mutable_filter()->add_conditions() = condition;
     }
   }
+  proto::AggregateRequest sample_request = request;
+  IntersectTimeRange(sample_times, *sample_request.mutable_options());
   CO_ASSIGN_OR_RETURN(FieldNames present_fields,
-                      co_await FindPresentFields(queries, request, names, timeout));
+                      co_await FindPresentFields(queries, sample_request, names, timeout));
   if (FindRefusal(names, present_fields).ok()) co_return OkStatus();
   // A refusal is final, so it must not come from a replica that is older than the query's.
   RequirePreviousVersion(kUnknownVersion, *request.mutable_options());
@@ -114,17 +154,12 @@ Task<Status> CheckNames(QueryRouter& queries, const QueryBody& body, NameErrors 
 
 NameErrors ListExtraFieldNames(const QueryBody& body) {
   NameErrors names;
-  const auto add_name = [&](const std::string& name) {
-    if (!name.empty() && FindEventField(absl::AsciiStrToLower(name)) == kExtraFieldIndex &&
-        !TimeBuckets::IsUnitName(name, body.filter.matching())) {
-      names[name] = OkStatus();
+  for (const NameUse& use : ListNameUses(body)) {
+    if (FindEventField(absl::AsciiStrToLower(use.path)) == kExtraFieldIndex &&
+        !TimeBuckets::IsUnitName(use.path, body.filter.matching())) {
+      names[use.path] = OkStatus();
     }
-  };
-  for (const auto& condition : body.filter.conditions()) add_name(condition.field());
-  for (const auto& condition : body.filter.latest().conditions()) add_name(condition.field());
-  if (!body.grouping) return names;
-  for (const auto& aggregate : body.grouping->aggregates()) add_name(aggregate.field());
-  for (const std::string& key : body.grouping->keys()) add_name(key);
+  }
   return names;
 }
 
@@ -174,12 +209,17 @@ bool MayLackValues(std::string_view rows_json) {
   });
 }
 
-Task<Status> CheckFieldNames(Router& router, const QueryBody& body, Duration timeout) {
+bool HasUnprovenNames(const QueryBody& body, const FieldEvidence& evidence) {
+  return !body.time_errors.empty() || !ListNameErrors(body, evidence).empty();
+}
+
+Task<Status> CheckFieldNames(Router& router, const QueryBody& body, FieldEvidence evidence,
+                             Duration timeout) {
   QueryRouter& queries = router.GetQueryRouter();
-  CO_RETURN_IF_ERROR(
-      co_await CheckNames(queries, body, ListNameErrors(body), body.filter.matching(), timeout));
+  CO_RETURN_IF_ERROR(co_await CheckNames(queries, body, ListNameErrors(body, evidence),
+                                         body.filter.matching(), evidence.sample_times, timeout));
   co_return co_await CheckNames(queries, body, body.time_errors, proto::FIELD_MATCHING_LITERAL,
-                                timeout);
+                                evidence.sample_times, timeout);
 }
 
 }  // namespace waybill

@@ -233,7 +233,7 @@ Status Accumulator::AppendJson(uint32_t group_id, std::string& output) const {
   } else if (count == 0) {
     output += "null";
   } else if (HasExtremes()) {
-    RETURN_IF_ERROR(CheckTimeKinds(time_kinds_[group_id]));
+    RETURN_IF_ERROR(count == 1 ? OkStatus() : CheckTimeKinds(time_kinds_[group_id]));
     AppendCellJson(reader_->GetKind(), extreme_cells_[group_id], output);
   } else if (HasDecimalSums()) {
     const std::optional<std::string> result = decimal_sums_[group_id].FormatQuotient(divisor);
@@ -248,10 +248,10 @@ Status Accumulator::AppendJson(uint32_t group_id, std::string& output) const {
 }
 
 Status Accumulator::CheckTimeKinds(uint8_t time_kinds) const {
-  if ((time_kinds & kInstantTime) == 0 || time_kinds == kInstantTime) return OkStatus();
+  if (time_kinds == 0 || time_kinds == kInstantTime || time_kinds == kLocalTime) return OkStatus();
   return MakeError(StatusCode::kInvalidArgument,
-                   "aggregate {}: field {} has both RFC 3339 times and times without a UTC offset "
-                   "or in another spelling, so their order is unknown; store times as "
+                   "aggregate {}: field {} has times both with and without a UTC offset, "
+                   "or in an unknown spelling, so their order is unknown; store times as "
                    "2026-03-05T13:18:00+01:00, or exclude these events",
                    QuoteText(FormatAggregateName(aggregate_)), QuoteText(aggregate_.field()));
 }

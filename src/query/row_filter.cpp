@@ -305,7 +305,8 @@ Status RowFilter::Condition::MakeNotationError(std::string_view cell) const {
   if (!has_number_) {
     return MakeError(StatusCode::kInvalidArgument,
                      "\"where\": field {} has the time {}, whose order with a bound depends on a "
-                     "UTC offset that one of them lacks; write both as 2026-03-05T13:18:00+01:00 "
+                     "UTC offset that one of them lacks, or on an unknown spelling; write both as "
+                     "2026-03-05T13:18:00+01:00 "
                      "or both as 2026-03-05T13:18:00, state the zone of a bound with timezone, or "
                      "exclude these events",
                      QuoteText(message_.field()), QuoteText(GetJsonContents(cell)));
@@ -336,10 +337,8 @@ std::optional<std::partial_ordering> RowFilter::Condition::CompareWithBound(
   if (!parsed_bound.cell) return cell <=> bound.cell();
   if (GetJsonType(cell) != GetJsonType(bound.cell())) return std::nullopt;
   if (const std::optional<TimeCell>& time = parsed_bound.time) {
-    const std::optional<TimeCell> value = ParseTimeCell(cell);
-    // Both may have one spelling that is not RFC 3339, such as 2026-03-05 13:18.
-    if (value && (value->kind == kInstantTime || time->kind == kInstantTime ||
-                  (value->kind == kLocalTime && time->kind == kLocalTime))) {
+    if (cell == bound.cell()) return std::partial_ordering::equivalent;
+    if (const std::optional<TimeCell> value = ParseTimeCell(cell)) {
       return CompareWithTimeBound(
           *value, *time,
           bound.has_offset_seconds() ? std::optional(bound.offset_seconds()) : std::nullopt);

@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <utility>
 
+#include "common/range.h"
 #include "event/timestamp.h"
 #include "query/json_cell.h"
 
@@ -16,6 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kDateSize = 10;
+constexpr size_t kMinuteEnd = 16;
 constexpr size_t kDateAndTimeSize = 19;
 constexpr size_t kMicrosecondDigitCount = 6;
 constexpr size_t kNanosecondDigitCount = 9;
@@ -24,8 +26,28 @@ constexpr int64_t kMicrosecondsPerSecond = 1s / 1us;
 constexpr int64_t kMaxOffsetUs = 14h / 1us;
 
 std::optional<int64_t> ParseAsUtc(std::string_view text) {
-  const StatusOr<int64_t> time_us = ParseTimestamp(text, absl::UTCTimeZone());
+  const StatusOr<int64_t> time_us = ParseInputTime(text, absl::UTCTimeZone());
   return time_us.ok() ? std::optional(*time_us) : std::nullopt;
+}
+
+// Whether time_of_day is more than digits, their separators, and am or pm.
+bool MayHaveOffset(std::string_view time_of_day) {
+  const size_t size = std::min(time_of_day.find_first_not_of(":.,0123456789 "), time_of_day.size());
+  const std::string rest = absl::AsciiStrToLower(std::string(time_of_day.substr(size)));
+  return !rest.empty() && rest != "am" && rest != "pm";
+}
+
+// For two times without an offset.
+std::partial_ordering CompareAsWritten(const TimeCell& left, const TimeCell& right) {
+  const auto order = std::pair(left.local_time_us, left.nanoseconds) <=>
+                     std::pair(right.local_time_us, right.nanoseconds);
+  if ((left.kind == kLocalTime && right.kind == kLocalTime) ||
+      GetDay(left.local_time_us) != GetDay(right.local_time_us)) {
+    return order;
+  }
+  if (order != 0 || left.kind == right.kind) return std::partial_ordering::unordered;
+  // One is the start of the day, and the other is within it.
+  return (left.kind == kOtherTime) <=> (right.kind == kOtherTime);
 }
 
 // The microseconds and nanoseconds of time, if it has that offset.
@@ -53,18 +75,22 @@ std::optional<TimeCell> ParseTimeCell(std::string_view cell) {
     return std::nullopt;
   }
   const size_t local_size =
-      std::min(text.find_first_not_of(".0123456789", kDateAndTimeSize), text.size());
+      std::min(text.find_first_not_of(":.,0123456789", kMinuteEnd), text.size());
   const auto local_time_us =
       text.size() > kDateSize ? ParseAsUtc(text.substr(0, local_size)) : std::nullopt;
   const auto time_us = local_time_us && local_size < text.size() ? ParseAsUtc(text) : local_time_us;
   if (!time_us) {
     const auto midnight_us = ParseAsUtc(fmt::format("{}T00:00:00", text.substr(0, kDateSize)));
     if (!midnight_us) return std::nullopt;
-    return TimeCell{text.size() == kDateSize ? kLocalTime : kOtherTime, *midnight_us};
+    if (text.size() == kDateSize) return TimeCell{kLocalTime, *midnight_us};
+    return TimeCell{.kind = kOtherTime,
+                    .local_time_us = *midnight_us,
+                    .may_have_offset = MayHaveOffset(text.substr(kDateSize + 1))};
   }
   TimeCell time{.kind = local_size < text.size() ? kInstantTime : kLocalTime,
                 .local_time_us = *local_time_us,
-                .offset_seconds = int32_t((*local_time_us - *time_us) / kMicrosecondsPerSecond)};
+                .offset_seconds = int32_t((*local_time_us - *time_us) / kMicrosecondsPerSecond),
+                .may_have_offset = local_size < text.size()};
   for (size_t digit = kMicrosecondDigitCount; digit < kNanosecondDigitCount; ++digit) {
     const size_t index = kDateAndTimeSize + 1 + digit;
     time.nanoseconds = time.nanoseconds * 10 + (index < local_size ? text[index] - '0' : 0);
@@ -74,9 +100,7 @@ std::optional<TimeCell> ParseTimeCell(std::string_view cell) {
 
 std::partial_ordering CompareWithTimeBound(const TimeCell& value, TimeCell bound,
                                            std::optional<int32_t> bound_offset_seconds) {
-  if (value.kind == kLocalTime && bound.kind == kLocalTime) {
-    return GetInstant(value, 0) <=> GetInstant(bound, 0);
-  }
+  if (!value.may_have_offset && !bound.may_have_offset) return CompareAsWritten(value, bound);
   if (bound.kind == kInstantTime) bound_offset_seconds = bound.offset_seconds;
   const auto value_instant = GetInstant(value, value.offset_seconds);
   const auto bound_instant = GetInstant(bound, bound_offset_seconds.value_or(0));

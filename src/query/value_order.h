@@ -28,8 +28,10 @@ struct TimeCell {
   int64_t local_time_us = 0;  // As written, without regard to the offset.
   int32_t nanoseconds = 0;    // Below the microsecond.
   int32_t offset_seconds = 0;
+  bool may_have_offset = false;  // False if it is certainly a local time, in any spelling.
 };
 
+// Reads the spellings of ParseInputTime, apart from epoch milliseconds.
 std::optional<TimeCell> ParseTimeCell(std::string_view cell);
 
 // Returns unordered if the result depends on an offset or a time of day that is not known. If bound

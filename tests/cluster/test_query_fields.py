@@ -101,6 +101,63 @@ def test_time_without_an_offset_is_refused_where_the_offset_decides(events):
     assert "UTC offset" in events.send_query(aggregates=["max:eta"]).parse_error(400)["message"]
 
 
+@pytest.mark.parametrize(
+    ("early", "bound", "late"),
+    [
+        ("2026-03-05T13:18+09:00", "2026-03-05T08:00+00:00", "2026-03-05T07:18-05:00"),
+        ("2026-03-05 13:18:00 +0900", "2026-03-05 08:00 UTC", "2026-03-05 07:18:00,5 -0500"),
+        ("2026-03-05 09:00:15", "2026-03-05T10:00", "2026-03-05 13:18"),
+    ],
+)
+def test_each_spelling_of_event_time_compares_as_a_time(events, early, bound, late):
+    events.save_fields({"eta": early}, {"eta": late})
+    assert events.get_rows(aggregates=["min:eta", "max:eta"]) == [[early, late]]
+    [event] = events.send_query({"eta": {"gt": bound}}).parse_json()["events"]
+    assert event["eta"] == late
+
+
+def test_time_in_an_unknown_spelling_is_compared_only_by_its_date(events):
+    events.save_fields({"eta": "2026-03-05 1:18 pm"}, {"eta": "2026-03-05 9:00 am"})
+    assert events.count_matches({"eta": {"gte": "2026-03-05", "lt": "2026-03-06"}}) == 2
+    for members in {"where": {"eta": {"gt": "2026-03-05 11:00 am"}}}, {"aggregates": ["max:eta"]}:
+        assert "unknown spelling" in events.send_query(**members).parse_error(400)["message"]
+
+
+@pytest.mark.parametrize(
+    "where",
+    [
+        {"day": {"ne": "2026-03-05"}},
+        {"$.zip": ["1", None]},
+        {"zip ": {"ne": "1"}},
+        {"items": {"match": {"$.sku": "a"}}},
+        {"items": {"match": {"tags[-1]": {"ne": "a"}}}},
+        {"items": {"ne": {"match": {"$.sku": "a"}}}},
+        {"EVENT_TIME": {"ne": "2026-03-05T10:00:00"}},
+        {"EVENT_TIME": [format_time(0), "morning"]},
+    ],
+    ids=json.dumps,
+)
+def test_invalid_name_or_time_is_refused_whatever_matches(events, where):
+    events.save_fields({"zip": "1", "items": [{"sku": "a", "tags": ["a"]}]})
+    for members in {}, {"aggregates": ["count"]}:
+        events.send_query(where, **members).parse_error(400)
+    events.send_query(source="latest", latest_where=where).parse_error(400)
+
+
+def test_negated_name_is_accepted_if_an_event_beyond_the_page_has_it(events):
+    later = {"event_time": format_time(86_400), "day": "x", "items": [{"$.sku": "a"}]}
+    events.save_fields({}, later)
+    for where in {"day": {"ne": "x"}}, {"items": {"ne": {"match": {"$.sku": "a"}}}}:
+        assert events.count_matches(where) == 1
+    assert events.count_matches({"Event_Time": {"ne": {"gte": format_time(86_400)[:10]}}}) == 1
+
+
+def test_misspelled_member_of_a_match_gets_a_warning(events):
+    events.save_fields({"items": [{"sku": "a"}]})
+    response = events.send_query({"items": {"match": {"skuu": "a"}}}).parse_json()
+    assert any('"items.skuu"' in warning for warning in response["warnings"])
+
+
 def test_sums_and_comparisons_keep_every_digit(events):
     large = 2**53 + 1
     events.save_fields({"price": 19.99, "serial": str(large)}, {"price": 4.99, "serial": 2})

@@ -111,6 +111,14 @@ StatusOr<std::string> RenderPage(const RowPage& page, std::string_view cursor_pr
   return json;
 }
 
+FieldEvidence CollectFieldEvidence(const RowPage& page) {
+  if (page.GetRows().empty()) return {};
+  TimeRange times = TimeRange::MakeEmpty();
+  times.Include(RowView(page.GetRows().begin()->second.data()).GetTime());
+  times.Include(RowView(page.GetRows().rbegin()->second.data()).GetTime());
+  return {.has_values = true, .sample_times = times};
+}
+
 EndpointResult AnswerQuery(EndpointCall& call, QueryBody body, Duration timeout) {
   QueryRouter& queries = call.router.GetQueryRouter();
   const bool is_latest = body.filter.has_latest();
@@ -131,18 +139,20 @@ EndpointResult AnswerQuery(EndpointCall& call, QueryBody body, Duration timeout)
     }
     CO_ASSIGN_OR_RETURN(response.body,
                         co_await queries.ComputeAggregates(std::move(request), timeout));
-    if (MayLackValues(response.body)) {
+    const bool has_values = !MayLackValues(response.body);
+    if (!has_values || HasUnprovenNames(body, {has_values})) {
       CO_ASSIGN_OR_RETURN(const Reservation memory, queries.ReserveMemory(response.body.size()));
-      CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, timeout));
-      warnings = co_await ListFieldWarnings(call.router, body, timeout);
+      CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, {has_values}, timeout));
+      if (!has_values) warnings = co_await ListFieldWarnings(call.router, body, timeout);
     }
   } else {
     CO_ASSIGN_OR_RETURN(auto request, MakeScanRequest(call, body, cursor_prefix));
     const auto read_page = is_latest ? &QueryRouter::ReadLatestPage : &QueryRouter::ReadPage;
     CO_ASSIGN_OR_RETURN(const auto page, co_await (queries.*read_page)(request, timeout));
-    if (page->GetRows().empty() && call.parameters.FindValue("cursor") == nullptr) {
-      CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, timeout));
-      warnings = co_await ListFieldWarnings(call.router, body, timeout);
+    if (call.parameters.FindValue("cursor") == nullptr) {
+      const FieldEvidence evidence = CollectFieldEvidence(*page);
+      CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, evidence, timeout));
+      if (!evidence.has_values) warnings = co_await ListFieldWarnings(call.router, body, timeout);
     }
     const bool should_count_ties = page->IsTruncated() && !is_latest &&
                                    call.router.GetTopology()->HasFeature(kOrderStampFeature);

@@ -68,6 +68,29 @@ TEST(ValueOrderTest, MissingOffsetIsUnorderedOnlyIfItDecides) {
   EXPECT_EQ(CompareTimes("2026-03-05 11:59 pm", "2026-03-09T10:00:00Z"), Order::less);
 }
 
+TEST(ValueOrderTest, ReadsEachSpellingOfEventTime) {
+  for (const char* const text :
+       {"2026-03-05T22:18+09:00", "2026-03-05 08:18:00 -0500", "2026-03-05 13:18 UTC",
+        "2026-03-05T13:18:00,000Z", "2026-03-05 13:18:00 +0000 UTC", "2026-03-05 14:18 +01"}) {
+    EXPECT_EQ(CompareTimes(text, "2026-03-05T13:18:00Z"), std::partial_ordering::equivalent)
+        << text;
+  }
+  EXPECT_EQ(CompareTimes("2026-03-05T13:18:00,000000002Z", "2026-03-05T13:18:00.000000001Z"),
+            std::partial_ordering::greater);
+  EXPECT_EQ(CompareByValue(R"("2026-03-05 13:18")", R"("2026-03-05 09:00:15")"),
+            std::strong_ordering::greater);
+}
+
+TEST(ValueOrderTest, UnknownSpellingIsOrderedOnlyByItsDate) {
+  using Order = std::partial_ordering;
+  EXPECT_EQ(CompareTimes("2026-03-05 1:18 pm", "2026-03-05 11:00 am"), Order::unordered);
+  EXPECT_EQ(CompareTimes("2026-03-05 1:18 pm", "2026-03-05 11:00"), Order::unordered);
+  EXPECT_EQ(CompareTimes("2026-03-05 1:18 pm", "2026-03-05"), Order::greater);
+  EXPECT_EQ(CompareTimes("2026-03-05 1:18 pm", "2026-03-06"), Order::less);
+  EXPECT_EQ(CompareTimes("2026-03-05 23:18 PST", "2026-03-06 01:00 CET"), Order::unordered);
+  EXPECT_EQ(CompareTimes("2026-03-05 23:18 PST", "2026-03-09"), Order::less);
+}
+
 TEST(ValueOrderTest, OrderOfExtremesIsTotal) {
   const std::vector<std::string> cells = {R"("-01.5")",
                                           "0",
