@@ -9,7 +9,6 @@ given it the position of a new appender before a sync had brought the list of ru
 
 **Cost.** A writer whose manifest is ahead of its position refuses retryably until its next sync.
 
-**Left.** A cursor has no history id. It covers no write, so a later page is a
-[read without a token](token-of-lost-history.md).
+**Later.** Cursors [got a history id](cursor-of-rolled-back-history.md) too.
 
 **Tests.** `test_token_of_a_restore_has_a_history_id`, `TokenHasAHistoryIdBeforeTheListHasTheLastRun`.

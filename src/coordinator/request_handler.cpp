@@ -13,8 +13,10 @@ namespace {
 
 // Once a response has this many edits and snapshot entries, the other shards wait for the next.
 constexpr size_t kMaxSyncUpdateSize = 16384;
-// A node does not check a token from before these runs.
-constexpr size_t kMaxSyncRunCount = 1024;
+// For a node that has one of them, and so the earlier ones.
+constexpr size_t kRecentRunCount = 1024;
+// A node does not check a token from before these runs. They take 6 MiB.
+constexpr size_t kMaxSyncRunCount = 262'144;
 
 void AddDeferringReplicas(const Topology& topology, const NodeTracker& node_tracker,
                           ShardId shard_id, proto::SyncResponse& response) {
@@ -376,7 +378,10 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::MakeSyncResponse(
     }
   }
   if (is_current && request.has_history_id() && request.history_id() != state_.GetHistoryId()) {
-    const std::vector<proto::LogPosition> runs = state_.ListLastRuns(kMaxSyncRunCount);
+    std::vector<proto::LogPosition> runs = state_.ListLastRuns(kRecentRunCount);
+    if (std::ranges::count(runs, request.history_id(), &proto::LogPosition::history_id) == 0) {
+      runs = state_.ListLastRuns(kMaxSyncRunCount);
+    }
     response.mutable_history()->Add(runs.begin(), runs.end());
   }
   const bool is_superseded = request.has_sender() && FindSender(request.sender()) == nullptr;

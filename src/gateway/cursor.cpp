@@ -91,11 +91,11 @@ StatusOr<proto::LogPosition> ParseToken(std::string_view token, ClusterId cluste
   return position;
 }
 
-std::string FormatCursorToken(ClusterId cluster_id, LogIndex manifest_version) {
-  return kTokenSeparator + FormatToken(cluster_id, manifest_version);
+std::string FormatCursorToken(ClusterId cluster_id, LogIndex manifest_version, uint64_t history_id) {
+  return kTokenSeparator + FormatToken(cluster_id, manifest_version, history_id);
 }
 
-StatusOr<LogIndex> ConsumeCursorToken(std::string_view& cursor, ClusterId cluster_id) {
+StatusOr<proto::LogPosition> ConsumeCursorToken(std::string_view& cursor, ClusterId cluster_id) {
   const size_t separator_index = cursor.find(kTokenSeparator);
   // Without its cluster, the position may mean another one here, and the page repeat events.
   if (separator_index == std::string_view::npos) {
@@ -106,7 +106,8 @@ StatusOr<LogIndex> ConsumeCursorToken(std::string_view& cursor, ClusterId cluste
   }
   std::string_view token = cursor.substr(separator_index + 1);
   const auto words = ConsumeHexWords<2>(token, "");
-  if (!words || !token.empty()) {
+  const uint64_t history_id = ParseHex64(token).value_or(0);
+  if (!words || (!token.empty() && history_id == 0)) {
     return MakeError(StatusCode::kInvalidArgument, "cursor {} is not a next_cursor",
                      QuoteText(cursor));
   }
@@ -118,7 +119,10 @@ StatusOr<LogIndex> ConsumeCursorToken(std::string_view& cursor, ClusterId cluste
                      QuoteText(cursor), cursor_cluster_id, cluster_id);
   }
   cursor = cursor.substr(0, separator_index);
-  return version;
+  proto::LogPosition position;
+  position.set_index(version);
+  position.set_history_id(history_id);
+  return position;
 }
 
 std::string FormatTieCount(uint64_t tie_count) {

@@ -20,10 +20,10 @@ StatusOr<proto::LogPosition> ParseToken(std::string_view token, ClusterId cluste
 
 // The cursor of a timeline or a scan is a position, followed by the token of the page's manifest
 // version. Returns that suffix.
-std::string FormatCursorToken(ClusterId cluster_id, LogIndex manifest_version);
-// Removes the suffix from cursor, and returns its version. Fails without a suffix, and if another
+std::string FormatCursorToken(ClusterId cluster_id, LogIndex manifest_version, uint64_t history_id = 0);
+// Removes the suffix from cursor, and returns its record. Fails without a suffix, and if another
 // cluster issued it, since a restore changes the positions of equal times.
-StatusOr<LogIndex> ConsumeCursorToken(std::string_view& cursor, ClusterId cluster_id);
+StatusOr<proto::LogPosition> ConsumeCursorToken(std::string_view& cursor, ClusterId cluster_id);
 
 // Returns the suffix of an export cursor, which is empty for a tie_count of 0.
 std::string FormatTieCount(uint64_t tie_count);

@@ -45,6 +45,15 @@ Status LoadTimeRange(const Parameters& parameters, proto::ReadOptions& options) 
   return OkStatus();
 }
 
+// A node of release 3 or 4.0 refuses a cursor with a history id.
+bool AcceptsCursorHistory(const Topology& topology) {
+  return std::ranges::none_of(topology.GetMessage().processes(), [](const proto::Process& process) {
+    const std::string_view version = process.binary_version();
+    return process.role() == proto::ROLE_NODE &&
+           (version.starts_with("3.") || version.starts_with("4.0."));
+  });
+}
+
 }  // namespace
 
 Status LoadReadOptions(const EndpointCall& call, proto::ReadOptions& options) {
@@ -70,8 +79,17 @@ void IntersectTimeRange(TimeRange times, proto::ReadOptions& options) {
   ToProto(times, options.mutable_time_range());
 }
 
-std::string MakeCursorSuffix(const EndpointCall& call, LogIndex manifest_version) {
-  return FormatCursorToken(call.cluster_id, manifest_version);
+std::string MakeCursorSuffix(const EndpointCall& call, const proto::LogPosition& read_position) {
+  const bool has_history_id = AcceptsCursorHistory(*call.router.GetTopology());
+  return FormatCursorToken(call.cluster_id, read_position.index(),
+                           has_history_id ? read_position.history_id() : 0);
+}
+
+StatusOr<LogIndex> ConsumeCursorSuffix(const EndpointCall& call, std::string_view& cursor,
+                                       proto::ReadOptions& options) {
+  ASSIGN_OR_RETURN(const proto::LogPosition position, ConsumeCursorToken(cursor, call.cluster_id));
+  if (position.history_id() != 0) *options.mutable_cursor_position() = position;
+  return position.index();
 }
 
 std::string GetCursorContext(const EndpointCall& call) {

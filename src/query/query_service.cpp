@@ -76,6 +76,14 @@ bool HasPartFiles(const ShipmentLookup& lookup) {
   });
 }
 
+// For a TimelineResponse or a ScanResponse.
+template <typename Response>
+void SetReadPosition(const SnapshotProvider& snapshots, uint64_t hash, Response& response) {
+  if (auto position = snapshots.FindLogPosition(hash, response.manifest_version())) {
+    *response.mutable_read_position() = *std::move(position);
+  }
+}
+
 // Returns the part of the request's hash range that can hold rows after its after_row.
 StatusOr<HashRange> GetRemainingRange(const proto::ExportRequest& request) {
   ASSIGN_OR_RETURN(HashRange range, ParseHashRange(request));
@@ -218,7 +226,9 @@ Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(proto::Time
       },
       has_part_files, std::move(caller));
   if (lookup_observer_) lookup_observer_(runtime_.clock.GetTime() - start_time);
-  if (response.ok()) response->set_manifest_version(version);
+  if (!response.ok()) co_return response;
+  response->set_manifest_version(version);
+  if (response->has_more()) SetReadPosition(snapshots_, hash_range.first, *response);
   co_return response;
 }
 
@@ -320,7 +330,9 @@ Task<StatusOr<proto::ScanResponse>> QueryService::HandleScan(proto::ScanRequest 
   }
   CO_RETURN_IF_ERROR(AddKeyConditions(request.options(), *request.mutable_filter()));
   if (request.filter().has_latest()) {
-    co_return co_await RunLatestQuery<LatestScanExecution>(request, caller, request);
+    auto response = co_await RunLatestQuery<LatestScanExecution>(request, caller, request);
+    if (response.ok()) SetReadPosition(snapshots_, request.hash_range().first(), *response);
+    co_return response;
   }
   CO_ASSIGN_OR_RETURN(const TimeRange time_range, ParseReadOptions(request.options()));
   proto::ScanResponse response;
@@ -331,6 +343,7 @@ Task<StatusOr<proto::ScanResponse>> QueryService::HandleScan(proto::ScanRequest 
     response = execution->TakeResponse();
     if (response.has_more()) break;
   }
+  SetReadPosition(snapshots_, request.hash_range().first(), response);
   co_return response;
 }
 

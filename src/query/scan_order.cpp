@@ -57,6 +57,14 @@ void RowPage::TruncateAfter(const ScanKey& key) {
   is_truncated_ = true;
 }
 
+void RowPage::RemoveRows(HashRange hash_range) {
+  std::erase_if(rows_, [&](const auto& entry) {
+    const bool is_removed = hash_range.Contains(order_.OrientWord(entry.first.position.hash));
+    if (is_removed) byte_count_ -= entry.second.size();
+    return is_removed;
+  });
+}
+
 void RowPage::MoveRows(proto::ScanResponse& response) {
   response.mutable_rows()->reserve(std::exchange(byte_count_, 0));
   for (const auto& [key, row] : std::exchange(rows_, {})) {

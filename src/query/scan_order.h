@@ -70,14 +70,20 @@ class RowPage {
   void OfferRow(RowView row, uint64_t order_version, const ErasureSet* erasures = nullptr);
   // Excludes every row after key, because one of them is known to exceed a limit.
   void TruncateAfter(const ScanKey& key);
+  // Removes the rows of a range that will be read again. The end key stays, since the other ranges'
+  // rows from it on are gone.
+  void RemoveRows(HashRange hash_range);
   // Appends the rows and their order versions to response, and frees them.
   void MoveRows(proto::ScanResponse& response);
-  // Records that rows were offered from this version of a shard.
-  void AddManifestVersion(LogIndex version) {
-    manifest_version_ = std::max(manifest_version_, version);
+  // Records that rows were offered from a shard as of this log record.
+  void AddReadPosition(const proto::LogPosition& position) {
+    if (std::pair(position.index(), position.history_id()) >
+        std::pair(read_position_.index(), read_position_.history_id())) {
+      read_position_ = position;
+    }
   }
-  // The highest of those versions.
-  LogIndex GetManifestVersion() const { return manifest_version_; }
+  // The latest of those records.
+  const proto::LogPosition& GetReadPosition() const { return read_position_; }
 
   const std::map<ScanKey, std::string>& GetRows() const { return rows_; }
   size_t GetByteCount() const { return byte_count_; }
@@ -105,7 +111,7 @@ class RowPage {
   size_t byte_count_ = 0;
   bool is_truncated_ = false;
   bool has_foreign_cursor_ = false;
-  LogIndex manifest_version_ = 0;
+  proto::LogPosition read_position_;
 };
 
 }  // namespace waybill

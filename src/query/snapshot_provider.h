@@ -62,6 +62,11 @@ class SnapshotProvider {
 
   // The version that a selection within hash_range would see now.
   virtual StatusOr<LogIndex> GetManifestVersion(HashRange hash_range) const = 0;
+  // A log record at or after version, with its history id, if the replica for hash knows one.
+  virtual std::optional<proto::LogPosition> FindLogPosition(uint64_t /*hash*/,
+                                                            LogIndex /*version*/) const {
+    return std::nullopt;
+  }
 
   // The highest estimate of the cluster's time that the replicas have received, if any.
   virtual std::optional<int64_t> GetClusterTimeUs() const { return std::nullopt; }

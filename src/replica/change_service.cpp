@@ -30,9 +30,14 @@ std::string_view FindInvalidationReason(const ShardState& state, LogIndex versio
   return {};
 }
 
-// Makes position end with the replica's present version.
+// Makes position end with the last log record that the replica knows. With the version of an idle
+// shard, it would seem to precede an attach in any shard that is merged with this one.
 Status OpenWindow(const Replica& replica, proto::FeedPosition& position) {
-  ASSIGN_OR_RETURN(const proto::LogPosition token, replica.FindTokenPosition());
+  ASSIGN_OR_RETURN(proto::LogPosition token, replica.FindTokenPosition());
+  if (const proto::LogPosition& known = replica.GetState().GetPosition();
+      known.index() > token.index() && GetEpoch(known.index()) == GetEpoch(token.index())) {
+    token = known;
+  }
   const Manifest& manifest = replica.GetState().GetManifest();
   proto::FeedWindow& window = *position.mutable_window();
   // The head that a recovery sets has no commit version, and follows the rows of earlier epochs.
@@ -118,7 +123,8 @@ Task<StatusOr<proto::ChangesResponse>> ChangeService::HandleChanges(proto::Chang
   CO_ASSIGN_OR_RETURN(std::shared_ptr<Replica> replica, replicas_.FindReplica(hash_range));
   const LogIndex last_version = GetLastVersion(position);
   proto::ReadOptions& options = *request.mutable_options();
-  options.set_token_index(last_version);
+  // An earlier version could have ties that the previous page has seen retracted.
+  options.set_token_index(std::max(last_version, position.window().after().manifest_version()));
   options.mutable_token_position()->set_index(last_version);
   options.mutable_token_position()->set_history_id(position.history_id());
   const Status status = co_await replica->WaitUntilFresh(options);
@@ -144,12 +150,14 @@ Task<StatusOr<proto::ChangesResponse>> ChangeService::HandleChanges(proto::Chang
   } else {
     if (window.has_after()) scan.after = window.after();
     CO_ASSIGN_OR_RETURN(scan.rows, SelectParts(*replica, position));
+    const LogIndex read_version = replica->GetState().GetVersion();
     replica.reset();  // It would delay the disposal of a released replica.
     const uint64_t last_hash = scan.rows.hash_range.last;
     CO_ASSIGN_OR_RETURN(ChangePage page, co_await ReadPage(std::move(scan)));
     if (page.has_crossed_tie) {
       co_return MakeInvalidation("a restore has moved an event across the cursor");
     }
+    if (page.next_after) page.next_after->set_manifest_version(read_version);
     AdvanceWindow(page, last_hash, position);
     response.set_rows(std::move(page.rows));
     response.mutable_order_versions()->Add(page.order_versions.begin(), page.order_versions.end());

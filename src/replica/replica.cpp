@@ -22,7 +22,7 @@ constexpr Duration kInsertSyncTimeout = 3s;
 
 // Returns whether the token is known to be from this log's history. Fails if it is known not to be.
 StatusOr<bool> CheckTokenHistory(const NodeContext& context, const ShardState& state,
-                                 const proto::LogPosition& token) {
+                                 const proto::LogPosition& token, std::string_view token_name) {
   using enum LogHistory::TokenState;
   LogHistory::TokenState token_state =
       context.log_history.ClassifyToken(token, state.GetPosition());
@@ -35,10 +35,19 @@ StatusOr<bool> CheckTokenHistory(const NodeContext& context, const ShardState& s
   }
   if (token_state != kLost) return token_state == kValid;
   return MakeError(StatusCode::kInvalidArgument,
-                   "the token is from a history that the log lacks: it has no record {:#x} with "
+                   "the {} is from a history that the log lacks: it has no record {:#x} with "
                    "history id {:016x}; if etcd was restored from a copy, run `waybill recover "
                    "--force`",
-                   token.index(), token.history_id());
+                   token_name, token.index(), token.history_id());
+}
+
+StatusOr<bool> CheckHistories(const NodeContext& context, const ShardState& state,
+                              const proto::ReadOptions& options) {
+  ASSIGN_OR_RETURN(const bool is_known_token,
+                   CheckTokenHistory(context, state, options.token_position(), "token"));
+  ASSIGN_OR_RETURN(const bool is_known_cursor,
+                   CheckTokenHistory(context, state, options.cursor_position(), "cursor"));
+  return is_known_token && is_known_cursor;
 }
 
 }  // namespace
@@ -114,8 +123,7 @@ Task<Status> Replica::WaitUntilFresh(const proto::ReadOptions& options) {
                           "recover --force`",
                           token_index, state_.GetKnownIndex());
     }
-    CO_ASSIGN_OR_RETURN(const bool is_known_history,
-                        CheckTokenHistory(context_, state_, options.token_position()));
+    CO_ASSIGN_OR_RETURN(const bool is_known_history, CheckHistories(context_, state_, options));
     const TimePoint now = context_.GetTime();
     const bool is_agreed = state_.GetFreshTime() >= arrival_time;
     // An agreement covers the writes of this history only.

@@ -216,6 +216,12 @@ StatusOr<LogIndex> ReplicaSet::GetManifestVersion(HashRange hash_range) const {
   return replica->GetState().GetVersion();
 }
 
+std::optional<proto::LogPosition> ReplicaSet::FindLogPosition(uint64_t hash, LogIndex version) const {
+  const StatusOr<std::shared_ptr<Replica>> replica = FindReplica({hash, hash});
+  if (!replica.ok()) return std::nullopt;
+  return context_->log_history.FindTokenPosition(version, (*replica)->GetState().GetPosition());
+}
+
 void ReplicaSet::ReportReadError(PartId id, const Status& error) {
   for (const auto& replica : lifecycle_->GetAssignedReplicas()) {
     if (replica->GetState().IsKnownPart(id)) replica->ReportReadError(id, error);

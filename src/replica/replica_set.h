@@ -66,6 +66,7 @@ class ReplicaSet : public SnapshotProvider {
     return indexes_ ? indexes_->GetFieldIndexRuns(field) : nullptr;
   }
   StatusOr<LogIndex> GetManifestVersion(HashRange hash_range) const override;
+  std::optional<proto::LogPosition> FindLogPosition(uint64_t hash, LogIndex version) const override;
   std::optional<int64_t> GetClusterTimeUs() const override {
     return session_ ? session_->GetClusterClock().GetHighestTimeUs() : std::nullopt;
   }

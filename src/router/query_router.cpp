@@ -6,6 +6,7 @@
 #include "query/group_table.h"
 #include "query/query_job.h"
 #include "router/query_fan_out.h"
+#include "router/read_continuation.h"
 #include "router/response_rows.h"
 
 namespace waybill {
@@ -31,7 +32,7 @@ StatusOr<std::optional<ScanKey>> MergeRows(const proto::ScanResponse& response, 
                                  response.order_versions().end());
   versions.resize(rows.size());
   for (size_t index = 0; index < rows.size(); ++index) page.OfferRow(rows[index], versions[index]);
-  page.AddManifestVersion(response.manifest_version());
+  page.AddReadPosition(GetReadPosition(response));
   if (!response.has_more()) return std::nullopt;
   if (rows.empty()) return absl::InternalError("a replica returned has_more without any row");
   return page.GetOrder().ComputeKey(rows.back(), versions.back());
@@ -81,6 +82,14 @@ Task<StatusOr<std::string>> QueryRouter::ComputeAggregates(proto::AggregateReque
 
 Task<StatusOr<std::shared_ptr<const RowPage>>> QueryRouter::ReadPage(proto::ScanRequest request,
                                                                      Duration timeout) {
+  CO_ASSIGN_OR_RETURN(auto page, co_await ReadShares(request, timeout, ShareSize::kEstimated));
+  if (page != nullptr) co_return page;
+  co_return co_await ReadShares(std::move(request), timeout, ShareSize::kWholePage);
+}
+
+Task<StatusOr<std::shared_ptr<const RowPage>>> QueryRouter::ReadShares(proto::ScanRequest request,
+                                                                       Duration timeout,
+                                                                       ShareSize share_size) {
   const auto page = std::make_shared<RowPage>(request);
   const size_t page_row_count = request.max_row_count();
   const size_t page_byte_count = request.max_byte_count();
@@ -91,12 +100,12 @@ Task<StatusOr<std::shared_ptr<const RowPage>>> QueryRouter::ReadPage(proto::Scan
   CO_RETURN_IF_ERROR(fan_out.AdmitQuery());
   fan_out.AddCalls({});
   const size_t shard_count = std::max<size_t>(fan_out.GetQueuedCallCount(), 1);
-  size_t row_share = EstimateRowShare(page_row_count, shard_count);
-  size_t byte_share = 2 * page_byte_count / shard_count;
+  size_t first_round_row_count = 0;
 
-  while (fan_out.GetQueuedCallCount() > 0) {
-    row_share = std::min(row_share, page_row_count + 1);
-    byte_share = std::min(byte_share, page_byte_count);
+  for (; fan_out.GetQueuedCallCount() > 0; share_size = ShareSize::kWholePage) {
+    const size_t share_count = share_size == ShareSize::kEstimated ? shard_count : 1;
+    const size_t row_share = EstimateRowShare(page_row_count, share_count);
+    const size_t byte_share = std::min(2 * page_byte_count / share_count, page_byte_count);
     request.set_max_row_count(uint32_t(row_share));
     request.set_max_byte_count(uint32_t(byte_share));
     // A reply has at least one row.
@@ -116,20 +125,20 @@ Task<StatusOr<std::shared_ptr<const RowPage>>> QueryRouter::ReadPage(proto::Scan
       fan_out.SetResultSize(page->GetByteCount());
       if (last_key) unfinished_calls.emplace_back(next_call, *last_key);
     }
+    if (!has_full_shares) first_round_row_count = page->GetRows().size();
     for (const auto& [call, last_key] : unfinished_calls) {
       if (page->GetEndKey() && last_key >= *page->GetEndKey()) continue;
       if (has_full_shares) {
         page->TruncateAfter(last_key);
       } else {
         // Continuing from last_key could return only the later rows of a new commit. So the shard
-        // starts again, at a version that includes its earlier rows, and the page drops the
-        // repeats.
+        // starts again, at the same or a later version, which may lack some of its earlier rows.
+        page->RemoveRows(call.hash_range);
         fan_out.AddCalls(call);
       }
     }
-    row_share = page_row_count + 1;
-    byte_share = page_byte_count;
   }
+  if (page->IsTruncated() && page->GetRows().size() < first_round_row_count) co_return nullptr;
   co_return page;
 }
 

@@ -45,6 +45,13 @@ class QueryRouter {
     Signal call_added;
   };
 
+  // Of the first request to each shard. With kEstimated, a shard that has more is asked again.
+  enum class ShareSize : uint8_t { kEstimated, kWholePage };
+
+  // Returns null if a shard that was asked again has lost rows, and others' rows should fill the
+  // page instead.
+  Task<StatusOr<std::shared_ptr<const RowPage>>> ReadShares(proto::ScanRequest request,
+                                                            Duration timeout, ShareSize share_size);
   size_t ComputeMaxCallCount() const;
   Task<> SendCancellations();
 

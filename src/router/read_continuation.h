@@ -18,6 +18,14 @@ void RequirePreviousVersion(LogIndex previous_version, proto::ReadOptions& optio
 // The same, and while a coordinator answers the read also sees every acknowledged write.
 void RequireNewestVersion(LogIndex previous_version, proto::ReadOptions& options);
 
+// The log record as of which a TimelineResponse or a ScanResponse was read. Its history id may be 0.
+template <typename Response>
+proto::LogPosition GetReadPosition(const Response& response) {
+  proto::LogPosition position = response.read_position();
+  if (!response.has_read_position()) position.set_index(response.manifest_version());
+  return position;
+}
+
 // Whether a node that is cut off from the cluster may serve the read.
 inline bool AllowsIsolation(const proto::ReadOptions& options) {
   return options.consistency() == proto::CONSISTENCY_STALE ||

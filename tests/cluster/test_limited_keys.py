@@ -12,7 +12,7 @@ from harness.api import build_timeline_path
 from harness.changes import Consumer, save_and_merge_events
 from harness.cluster import reserve_cluster
 from harness.commands import REPOSITORY_ROOT, run_waybill
-from harness.erasure import retract_events
+from harness.erasure import erase_shipments, retract_events
 from harness.events import START_TIME, decode_ndjson, format_time, make_batch, make_event
 from harness.snapshots import recover_cluster
 from harness.upgrades import finalize_upgrade, replace_binary, start_previous_release
@@ -247,6 +247,25 @@ def test_cursor_is_valid_only_for_its_key_and_read(cluster):
         api.get_response("/v1/export", cursor=format_cursor(guess, 1)) for guess in guesses
     ]
     assert len({response.parse_error(400)["message"] for response in responses}) == 1
+
+
+def test_export_resumes_after_an_erased_shipment_and_within_large_ties(cluster):
+    admin_api = cluster.get_api()
+    consumer = Consumer(admin_api, "now")
+    consumer.read_page()
+    events = [make_event(f"resumed-{index}", carrier="R") for index in range(20)]
+    events += [make_event("large", carrier="R", label=str(index) * 900_000) for index in range(8)]
+    admin_api.save_events(events)
+    api = create_limited_api(cluster, where={"carrier": "R"})
+    changes = consumer.read_all()
+    erase_shipments(admin_api, ["resumed-7"])
+    time_us = int(START_TIME.timestamp()) * 10**6
+    for event, tie_count in (events[7], 1), (events[25], 6):
+        [digest] = [change["event_digest"] for change in changes if change["event"] == event]
+        cursor = f"e2{time_us:016x}{digest}{event['shipment_id'].encode().hex()}_{tie_count}"
+        lines = admin_api.export_events(cursor=cursor)
+        expected = [line for line in lines if line.get("carrier") == "R"]
+        assert api.export_events(cursor=cursor) == expected
 
 
 def test_invalid_limit_creates_no_key(cluster):

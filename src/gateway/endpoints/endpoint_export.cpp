@@ -4,6 +4,8 @@
 #include "gateway/read_request.h"
 #include "gateway/response_compressor.h"
 #include "part/row_order.h"
+#include "query/timeline_position.h"
+#include "router/read_continuation.h"
 #include "router/response_rows.h"
 
 namespace waybill {
@@ -112,20 +114,33 @@ Task<Status> TranslateTieBreaker(EndpointCall& call, const proto::ReadOptions& o
   if (position.tie_breaker == Fingerprint{}) co_return OkStatus();
   proto::TimelineRequest request;
   request.set_shipment_id(position.shipment_id);
-  request.set_limit(std::clamp<uint64_t>(position.tie_count, 1, INT32_MAX));
   *request.mutable_options() = options;
   IntersectTimeRange({position.time_us, position.time_us}, *request.mutable_options());
-  CO_ASSIGN_OR_RETURN(const auto page, co_await call.router.ReadTimeline(request));
-  CO_ASSIGN_OR_RETURN(const std::vector<RowView> rows, ParseResponseRows(page.rows()));
-  std::string buffer;
-  if (rows.size() != request.limit() ||
-      call.scope.ProjectRow(rows.back(), buffer).ComputeTieBreaker() != position.tie_breaker) {
-    co_return absl::InvalidArgumentError(
-        "the event of the cursor is not at its position; use 32 zeros as the tie breaker, and drop "
-        "the lines that were received already");
+  // The cursor has no version, and an older replica could lack its event.
+  RequirePreviousVersion(kUnknownVersion, *request.mutable_options());
+  for (uint64_t remaining_count = std::max<uint64_t>(position.tie_count, 1);;) {
+    request.set_limit(std::min<uint64_t>(remaining_count, INT32_MAX));
+    CO_ASSIGN_OR_RETURN(const auto page, co_await call.router.ReadTimeline(request));
+    CO_ASSIGN_OR_RETURN(const std::vector<RowView> rows, ParseResponseRows(page.rows()));
+    if (rows.empty() && !request.has_after()) {
+      // After an erasure or an expiry of the whole time, nothing can be repeated or missed.
+      position.tie_breaker = {};
+      co_return OkStatus();
+    }
+    remaining_count -= rows.size();
+    std::string buffer;
+    if (remaining_count == 0 &&
+        call.scope.ProjectRow(rows.back(), buffer).ComputeTieBreaker() == position.tie_breaker) {
+      position.tie_breaker = rows.back().ComputeTieBreaker();
+      co_return OkStatus();
+    }
+    if (remaining_count == 0 || rows.empty() || !page.has_more()) break;
+    ToProto(TimelinePosition::FromRow(rows.back(), page.last_order_version()), request.mutable_after());
+    RequirePreviousVersion(page.manifest_version(), *request.mutable_options());
   }
-  position.tie_breaker = rows.back().ComputeTieBreaker();
-  co_return OkStatus();
+  co_return absl::InvalidArgumentError(
+      "the event of the cursor is not at its position; use 32 zeros as the tie breaker, and drop "
+      "the lines that were received already");
 }
 
 }  // namespace

@@ -65,7 +65,7 @@ StatusOr<proto::ScanRequest> MakeScanRequest(const EndpointCall& call, const Que
   request.set_max_byte_count(kMaxPageBytes);
   if (const std::string* const cursor = parameters.FindValue("cursor")) {
     std::string_view position = *cursor;
-    ASSIGN_OR_RETURN(const LogIndex version, ConsumeCursorToken(position, call.cluster_id));
+    ASSIGN_OR_RETURN(const LogIndex version, ConsumeCursorSuffix(call, position, *request.mutable_options()));
     ConsumeCursorTies(position, *request.mutable_returned_ties());
     if (!position.starts_with(prefix)) return MakeCursorError(*cursor);
     position.remove_prefix(prefix.size());
@@ -160,7 +160,7 @@ EndpointResult AnswerQuery(EndpointCall& call, QueryBody body, Duration timeout)
                         prefix = std::move(cursor_prefix),
                         suffix =
                             (should_count_ties ? FormatCursorTies(page->SummarizeLastTies()) : "") +
-                            MakeCursorSuffix(call, page->GetManifestVersion())] {
+                            MakeCursorSuffix(call, page->GetReadPosition())] {
       return RenderPage(*page, prefix, suffix, scope, context);
     };
     CO_ASSIGN_OR_RETURN(response.body, co_await RunQueryJob(call.runtime.workers, Lane::kCompute,

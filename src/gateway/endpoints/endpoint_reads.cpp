@@ -27,7 +27,7 @@ Status LoadTimelineRequest(const EndpointCall& call, proto::TimelineRequest& req
   request.set_limit(limit.value_or(kDefaultTimelineLimit));
   if (const std::string* const cursor = call.parameters.FindValue("cursor")) {
     std::string_view position = *cursor;
-    ASSIGN_OR_RETURN(const LogIndex version, ConsumeCursorToken(position, call.cluster_id));
+    ASSIGN_OR_RETURN(const LogIndex version, ConsumeCursorSuffix(call, position, *request.mutable_options()));
     ConsumeCursorTies(position, *request.mutable_returned_ties());
     ASSIGN_OR_RETURN(*request.mutable_after(),
                      ParseTimelineCursor(position, request.shipment_id(), is_descending));
@@ -71,7 +71,7 @@ StatusOr<ServerResponse> RenderTimeline(const EndpointCall& call,
         "{}{}{}",
         FormatTimelineCursor(rows.back(), page.last_order_version(), request.is_descending()),
         should_count_ties ? FormatCursorTies(SummarizeLastTies(request, page, rows)) : "",
-        MakeCursorSuffix(call, page.manifest_version()));
+        MakeCursorSuffix(call, GetReadPosition(page)));
     body += fmt::format(R"(,"next_cursor":"{}")",
                         call.scope.SealCursor(std::move(cursor), GetCursorContext(call)));
   }

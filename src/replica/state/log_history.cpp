@@ -7,7 +7,11 @@ namespace waybill {
 
 void LogHistory::UpdateRuns(const google::protobuf::RepeatedPtrField<proto::LogPosition>& runs) {
   if (runs.empty() || (!runs_.empty() && runs.rbegin()->index() < runs_.back().index())) return;
-  runs_.assign(runs.begin(), runs.end());
+  // The earlier runs stay if both lists have this one, since they then precede it in one history.
+  auto first = std::ranges::lower_bound(runs_, runs[0].index(), {}, &proto::LogPosition::index);
+  if (first == runs_.end() || first->history_id() != runs[0].history_id()) first = runs_.begin();
+  runs_.erase(first, runs_.end());
+  runs_.insert(runs_.end(), runs.begin(), runs.end());
 }
 
 uint64_t LogHistory::FindHistoryId(LogIndex index, const proto::LogPosition& known_position) const {

@@ -9,7 +9,7 @@
 
 namespace waybill {
 
-// The recent runs of the log's appenders, as a current coordinator has listed them. After a restore
+// The runs of the log's appenders, as a current coordinator has listed them. After a restore
 // of etcd the log reuses indexes, and only the history id tells a lost record from its successor.
 class LogHistory {
  public:

@@ -189,6 +189,21 @@ TEST_F(HistoryTest, TokenBeyondTheHeadDoesNotFreeze) {
   EXPECT_EQ(CallAny(kClusterStatusMethod, {}).value().freeze_reason(), "");
 }
 
+TEST_F(HistoryTest, NodeWithoutRunsGetsAllOfThem) {
+  constexpr int kTakeoverCount = 1030;
+  for (int count = 0; count < kTakeoverCount; ++count) {
+    for (Host& host : hosts_) CrashCoordinator(host);
+    StartAllCoordinators();
+    CommitInserts(1);
+  }
+  proto::SyncRequest request = MakeSync(proto::SYNC_MODE_IMMEDIATE);
+  request.set_history_id(0);
+  const auto runs = CallAny(kSyncMethod, request).value().history();
+  ASSERT_GT(runs.size(), kTakeoverCount);
+  request.set_history_id(runs[runs.size() - 2].history_id());
+  EXPECT_EQ(CallAny(kSyncMethod, request).value().history_size(), 1024);
+}
+
 TEST_F(HistoryTest, NodeOfAnotherClusterDoesNotFreeze) {
   proto::SyncRequest request = MakeSync(proto::SYNC_MODE_IMMEDIATE);
   request.mutable_cursors(0)->mutable_position()->set_history_id(99);

@@ -49,6 +49,20 @@ TEST(LogHistoryTest, FindsOnlyTheHistoryIdsThatAreCertain) {
   EXPECT_EQ(history.FindHistoryId(30, later_position), 0xc);
 }
 
+TEST(LogHistoryTest, KeepsTheRunsBeforeAnOverlappingList) {
+  LogHistory history;
+  const auto update_runs = [&](const std::vector<proto::LogPosition>& runs) {
+    history.UpdateRuns({runs.begin(), runs.end()});
+  };
+  update_runs({MakePosition(10, 0xa), MakePosition(20, 0xb)});
+  update_runs({MakePosition(20, 0xb), MakePosition(30, 0xc)});
+  EXPECT_EQ(history.ClassifyToken(MakePosition(15, 0xf), MakePosition(35, 0xc)),
+            LogHistory::TokenState::kLost);
+  // An unknown run may precede this list.
+  update_runs({MakePosition(50, 0xe)});
+  EXPECT_EQ(history.FindHistoryId(45, MakePosition(55, 0xe)), 0);
+}
+
 TEST(LogHistoryTest, TokenBeyondTheKnownIndexNeedsTheLastKnownRun) {
   using enum LogHistory::TokenState;
   google::protobuf::RepeatedPtrField<proto::LogPosition> runs;

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <functional>
 #include <nlohmann/json.hpp>
 
 #include "manifest/proto_conversion.h"
@@ -39,10 +40,12 @@ class QueryNode final : private SnapshotProvider, private WorkerPool {
   bool has_slow_reads = false;  // Fails the next request as the scheduler would.
   Duration freshness_delay{};
   Status freshness_status;
+  std::function<void(const proto::ReadOptions&)> on_request;
 
  private:
-  Task<Status> WaitUntilFresh(HashRange hash_range, const proto::ReadOptions&) override {
+  Task<Status> WaitUntilFresh(HashRange hash_range, const proto::ReadOptions& options) override {
     ++request_count;
+    if (on_request) on_request(options);
     if (std::exchange(has_slow_reads, false)) {
       co_return MakeRefusal(ErrorReason::kSlowReads, "the reads of the node's disk are slow");
     }
@@ -305,6 +308,37 @@ TEST_F(QueryRouterTest, AsksTheWriterOnlyIfTheOtherReplicasFail) {
   nodes_[1].freshness_status = nodes_[2].freshness_status = absl::UnavailableError("stale");
   EXPECT_EQ(ComputeAggregates(request).value(), "{\"rows\":[{\"count\":0}]}\n");
   EXPECT_THAT(TakeCounts(&QueryNode::request_count), ElementsAre(1, 1, 1));
+}
+
+// One shard has more than its share of the page, and loses rows before it is asked again.
+TEST_F(QueryRouterTest, RepeatedReadReplacesTheEarlierRowsOfItsShard) {
+  SetShardCount(2);
+  UpdateGateway();
+  std::string other_id = "b";
+  while ((HashShipmentId(other_id) ^ HashShipmentId("a")) >> 63 == 0) other_id += "b";
+  const auto store_rows = [&](int first_index, int other_count, std::string_view event_id) {
+    Rows rows;
+    for (int index = first_index; index < 700; ++index) rows.push_back(MakeEvent("a", index, event_id));
+    for (int index = 0; index < other_count; ++index) rows.push_back(MakeEvent(other_id, 1000 + index, ""));
+    snapshots_.RemoveParts();
+    snapshots_.AddPart(rows);
+    return rows;
+  };
+  for (const auto& [first_index, other_count] : {std::pair(0, 0), {600, 500}, {700, 500}}) {
+    store_rows(0, other_count, "old");
+    Rows expected;
+    for (QueryNode& node : nodes_) {
+      node.on_request = [&](const proto::ReadOptions& options) {
+        if (options.token_index() != 0) expected = store_rows(first_index, other_count, "new");
+      };
+    }
+    proto::ScanRequest request;
+    request.set_max_row_count(1000);
+    request.set_max_byte_count(kMaxPageBytes);
+    Rows rows;
+    EXPECT_FALSE(ReadPage(request, rows));
+    EXPECT_TRUE(rows == expected) << rows.size() << " rows, expected " << expected.size();
+  }
 }
 
 TEST_F(QueryRouterTest, ShipmentFilterAsksOneShard) {
