@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "query/query_job.h"
+
 namespace waybill {
 namespace {
 
@@ -170,7 +172,7 @@ Task<StatusOr<ChangePage>> ChangeService::ReadPage(ChangeScan scan) {
   const bool is_small = IsSmallScan(scan.rows);
   auto read_page = [scan = std::move(scan)] {
     PartId failed_part;
-    StatusOr<ChangePage> page = ReadChangePage(scan, failed_part);
+    StatusOr<ChangePage> page = CatchExceptions([&] { return ReadChangePage(scan, failed_part); });
     return std::pair(std::move(page), failed_part);
   };
   AdmissionQueue::Ticket ticket;
@@ -180,7 +182,7 @@ Task<StatusOr<ChangePage>> ChangeService::ReadPage(ChangeScan scan) {
   auto [page, failed_part] =
       is_small ? read_page()
                : co_await RunOnWorker(runtime_.workers, Lane::kBackground, std::move(read_page));
-  if (page.ok()) co_return std::move(page);
+  if (page.ok() || failed_part == PartId()) co_return std::move(page);
   replicas_.ReportReadError(failed_part, page.status());
   co_return MakeError(StatusCode::kUnavailable, "cannot read part {}: {}", failed_part,
                       page.status());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "event/event_limits.h"
 #include "query/change_page.h"
 #include "query/query_limits.h"
 #include "router/order_comparison.h"
@@ -15,6 +16,12 @@ namespace {
 constexpr size_t kMaxFanOut = 64;
 // A page with rows starts no further round after this time.
 constexpr Duration kMaxPageDelay = 100ms;
+// A reply has one row even beyond its share. The JSON of a row has up to six times its size, and a
+// page must fit in the body of POST /v1/changes.
+constexpr size_t kMaxKeptBytes = 2 * kMaxPageBytes;
+static_assert(7 * kMaxKeptBytes <= kMaxBatchSize);
+// The rows, and their usual JSON.
+constexpr size_t kMemoryPerRowByte = 3;
 constexpr ReadPolicy kFeedPolicy{
     .call_timeout = kExportPageTimeout, .should_hedge = false, .stall_delay = 1s};
 
@@ -135,6 +142,20 @@ class ChangeReader::PageRead {
     }
   }
 
+  // Returns false if the reply must be dropped. A later page then reads its position again.
+  bool ReserveReply(size_t reply_byte_count) {
+    const size_t byte_count = page_.byte_count + reply_byte_count;
+    if (byte_count > kMaxKeptBytes && page_.row_count > 0) {
+      page_.has_more = true;
+      return false;
+    }
+    if (page_.memory.TryGrow(owner_.memory_budget_, kMemoryPerRowByte * byte_count)) return true;
+    error_.Update(MakeError(StatusCode::kResourceExhausted,
+                            "this node's pages of changes would exceed their limit of {} MiB",
+                            kMemoryBytes / kMiB));
+    return false;
+  }
+
   Task<> ReadPosition(proto::FeedPosition& position, size_t row_count) {
     proto::ChangesRequest request;
     if (is_strong_) RequireNewestVersion(kUnknownVersion, *request.mutable_options());
@@ -147,7 +168,7 @@ class ChangeReader::PageRead {
       error_.Update(response.status());
     } else if (!response->invalidation_reason().empty()) {
       page_.invalidation_reason = response->invalidation_reason();
-    } else {
+    } else if (ReserveReply(response->rows().size())) {
       position = std::move(*response->mutable_next());
       if (position.has_window()) open_positions_.push_back(&position);
       page_.row_count += response->order_versions_size();

@@ -33,6 +33,7 @@ struct FeedPage {
   bool has_more = false;  // False if every shard has answered with all of its changes.
   // If it is not empty, the cursor cannot be honoured, and the other members are undefined.
   std::string invalidation_reason;
+  Reservation memory;  // For chunks, and for their JSON.
 };
 
 class ChangeReader {
@@ -54,11 +55,15 @@ class ChangeReader {
   class PageRead;
 
   static constexpr size_t kMaxReadCount = 64;
+  // For all pages. Small ones have an allowance of their own.
+  static constexpr size_t kMemoryBytes = 96 * kMiB;
+  static constexpr size_t kSmallPageBytes = kMiB;
 
   Clock& clock_;
   const SharedTopology& topology_;
   ReplicaReader& reader_;
   Budget read_budget_{kMaxReadCount};
+  Budget memory_budget_{kMemoryBytes, kSmallPageBytes, (kMaxReadCount * kSmallPageBytes)};
 };
 
 }  // namespace waybill
