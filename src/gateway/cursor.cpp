@@ -91,7 +91,8 @@ StatusOr<proto::LogPosition> ParseToken(std::string_view token, ClusterId cluste
   return position;
 }
 
-std::string FormatCursorToken(ClusterId cluster_id, LogIndex manifest_version, uint64_t history_id) {
+std::string FormatCursorToken(ClusterId cluster_id, LogIndex manifest_version,
+                              uint64_t history_id) {
   return kTokenSeparator + FormatToken(cluster_id, manifest_version, history_id);
 }
 

@@ -20,7 +20,8 @@ StatusOr<proto::LogPosition> ParseToken(std::string_view token, ClusterId cluste
 
 // The cursor of a timeline or a scan is a position, followed by the token of the page's manifest
 // version. Returns that suffix.
-std::string FormatCursorToken(ClusterId cluster_id, LogIndex manifest_version, uint64_t history_id = 0);
+std::string FormatCursorToken(ClusterId cluster_id, LogIndex manifest_version,
+                              uint64_t history_id = 0);
 // Removes the suffix from cursor, and returns its record. Fails without a suffix, and if another
 // cluster issued it, since a restore changes the positions of equal times.
 StatusOr<proto::LogPosition> ConsumeCursorToken(std::string_view& cursor, ClusterId cluster_id);

@@ -216,7 +216,8 @@ StatusOr<LogIndex> ReplicaSet::GetManifestVersion(HashRange hash_range) const {
   return replica->GetState().GetVersion();
 }
 
-std::optional<proto::LogPosition> ReplicaSet::FindLogPosition(uint64_t hash, LogIndex version) const {
+std::optional<proto::LogPosition> ReplicaSet::FindLogPosition(uint64_t hash,
+                                                              LogIndex version) const {
   const StatusOr<std::shared_ptr<Replica>> replica = FindReplica({hash, hash});
   if (!replica.ok()) return std::nullopt;
   return context_->log_history.FindTokenPosition(version, (*replica)->GetState().GetPosition());

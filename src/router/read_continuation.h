@@ -18,7 +18,8 @@ void RequirePreviousVersion(LogIndex previous_version, proto::ReadOptions& optio
 // The same, and while a coordinator answers the read also sees every acknowledged write.
 void RequireNewestVersion(LogIndex previous_version, proto::ReadOptions& options);
 
-// The log record as of which a TimelineResponse or a ScanResponse was read. Its history id may be 0.
+// The log record as of which a TimelineResponse or a ScanResponse was read. Its history id may be
+// 0.
 template <typename Response>
 proto::LogPosition GetReadPosition(const Response& response) {
   proto::LogPosition position = response.read_position();

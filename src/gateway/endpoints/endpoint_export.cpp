@@ -135,7 +135,8 @@ Task<Status> TranslateTieBreaker(EndpointCall& call, const proto::ReadOptions& o
       co_return OkStatus();
     }
     if (remaining_count == 0 || rows.empty() || !page.has_more()) break;
-    ToProto(TimelinePosition::FromRow(rows.back(), page.last_order_version()), request.mutable_after());
+    ToProto(TimelinePosition::FromRow(rows.back(), page.last_order_version()),
+            request.mutable_after());
     RequirePreviousVersion(page.manifest_version(), *request.mutable_options());
   }
   co_return absl::InvalidArgumentError(

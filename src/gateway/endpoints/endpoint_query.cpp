@@ -65,7 +65,8 @@ StatusOr<proto::ScanRequest> MakeScanRequest(const EndpointCall& call, const Que
   request.set_max_byte_count(kMaxPageBytes);
   if (const std::string* const cursor = parameters.FindValue("cursor")) {
     std::string_view position = *cursor;
-    ASSIGN_OR_RETURN(const LogIndex version, ConsumeCursorSuffix(call, position, *request.mutable_options()));
+    ASSIGN_OR_RETURN(const LogIndex version,
+                     ConsumeCursorSuffix(call, position, *request.mutable_options()));
     ConsumeCursorTies(position, *request.mutable_returned_ties());
     if (!position.starts_with(prefix)) return MakeCursorError(*cursor);
     position.remove_prefix(prefix.size());

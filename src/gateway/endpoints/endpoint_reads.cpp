@@ -27,7 +27,8 @@ Status LoadTimelineRequest(const EndpointCall& call, proto::TimelineRequest& req
   request.set_limit(limit.value_or(kDefaultTimelineLimit));
   if (const std::string* const cursor = call.parameters.FindValue("cursor")) {
     std::string_view position = *cursor;
-    ASSIGN_OR_RETURN(const LogIndex version, ConsumeCursorSuffix(call, position, *request.mutable_options()));
+    ASSIGN_OR_RETURN(const LogIndex version,
+                     ConsumeCursorSuffix(call, position, *request.mutable_options()));
     ConsumeCursorTies(position, *request.mutable_returned_ties());
     ASSIGN_OR_RETURN(*request.mutable_after(),
                      ParseTimelineCursor(position, request.shipment_id(), is_descending));

@@ -73,7 +73,8 @@ TEST_F(ChangeReaderTest, RepliesBeyondThePageSizeComeInLaterPages) {
   for (bool has_more = true; has_more;) {
     const FeedPage page = ReadPage(cursor).value();
     ASSERT_LE(page.byte_count, 2 * kMaxPageBytes);
-    for (const auto& chunk : page.chunks) ASSERT_TRUE(changes.insert(chunk.order_versions(0)).second);
+    for (const auto& chunk : page.chunks)
+      ASSERT_TRUE(changes.insert(chunk.order_versions(0)).second);
     has_more = page.has_more;
   }
   EXPECT_EQ(changes.size(), kShardCount);

@@ -318,8 +318,10 @@ TEST_F(QueryRouterTest, RepeatedReadReplacesTheEarlierRowsOfItsShard) {
   while ((HashShipmentId(other_id) ^ HashShipmentId("a")) >> 63 == 0) other_id += "b";
   const auto store_rows = [&](int first_index, int other_count, std::string_view event_id) {
     Rows rows;
-    for (int index = first_index; index < 700; ++index) rows.push_back(MakeEvent("a", index, event_id));
-    for (int index = 0; index < other_count; ++index) rows.push_back(MakeEvent(other_id, 1000 + index, ""));
+    for (int index = first_index; index < 700; ++index)
+      rows.push_back(MakeEvent("a", index, event_id));
+    for (int index = 0; index < other_count; ++index)
+      rows.push_back(MakeEvent(other_id, 1000 + index, ""));
     snapshots_.RemoveParts();
     snapshots_.AddPart(rows);
     return rows;
