@@ -75,6 +75,10 @@ void NodeTracker::RecordHeartbeat(const proto::Process& process,
   heartbeat.health = request.has_health() ? std::optional(request.health()) : std::nullopt;
   heartbeat.sent_request_count = request.sent_request_count();
   heartbeat.topology_version = request.topology_version();
+  heartbeat.stored_keys_version =
+      request.has_stored_keys_version()
+          ? std::min(request.stored_keys_version(), request.topology_version())
+          : request.topology_version();
   heartbeat.wall_time_us =
       request.has_wall_time_us() ? std::optional(request.wall_time_us()) : std::nullopt;
   const std::optional<TimePoint> send_time = FindSendTime(request);
@@ -125,13 +129,13 @@ Task<> NodeTracker::WaitForHeartbeats(const ClusterState& state, TimePoint run_s
   }
 }
 
-std::vector<std::string> NodeTracker::ListOutdatedNodes(const Topology& topology,
-                                                        LogIndex version) const {
+std::vector<std::string> NodeTracker::ListOutdatedNodes(
+    const Topology& topology, LogIndex version, LogIndex Heartbeat::* reported_version) const {
   std::vector<std::string> names;
   for (const proto::Process& process : topology.GetMessage().processes()) {
     if (process.role() != proto::ROLE_NODE || process.rpc_address().empty()) continue;
     const Heartbeat* const heartbeat = FindRecentHeartbeat(process);
-    if ((heartbeat != nullptr ? heartbeat->topology_version : 0) < version) {
+    if ((heartbeat != nullptr ? heartbeat->*reported_version : 0) < version) {
       names.push_back(process.name());
     }
   }

@@ -32,6 +32,8 @@ class NodeTracker {
     RemoteClock wall_clock;
     TimePoint wall_clock_time;  // When wall_clock last accepted a sample.
     std::optional<uint64_t> stored_retention_revision;
+    // That of an older release is topology_version.
+    LogIndex stored_keys_version = 0;
   };
 
   explicit NodeTracker(Runtime& runtime)
@@ -54,8 +56,10 @@ class NodeTracker {
   bool IsKnownDown(const proto::Process& process, TimePoint run_start_time) const;
   // Returns once every running node has reported to the appender that began at run_start_time.
   Task<> WaitForHeartbeats(const ClusterState& state, TimePoint run_start_time) const;
-  // The names of the registered nodes that have not recently reported version or a later one.
-  std::vector<std::string> ListOutdatedNodes(const Topology& topology, LogIndex version) const;
+  // The names of the registered nodes that have not recently reported version or a later one, in
+  // that member of their heartbeat.
+  std::vector<std::string> ListOutdatedNodes(const Topology& topology, LogIndex version,
+                                             LogIndex Heartbeat::* reported_version) const;
   proto::ClusterStatusResponse MakeStatus(const ClusterState& state,
                                           TimePoint run_start_time) const;
   // The latest time that this process's wall clock and those of a majority of all nodes have

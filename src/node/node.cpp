@@ -369,6 +369,7 @@ class Node::Implementation {
 
   void AddReports(proto::SyncRequest& heartbeat) {
     heartbeat.set_stored_retention_revision(keeper_.GetStored().topology().retention().revision());
+    heartbeat.set_stored_keys_version(keeper_.GetStored().topology().api_keys().version());
     proto::HealthReport& health = *heartbeat.mutable_health();
     link_monitor_->FillReport(health);
     saturation_.FillReport(GetOverloadCounts(), runtime_.clock.GetTime(), health);

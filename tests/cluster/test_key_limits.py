@@ -8,6 +8,7 @@ import pytest
 from harness.api import build_timeline_path
 from harness.cluster import reserve_cluster
 from harness.events import make_batch, make_event
+from harness.failing_io import FailingIo
 from harness.waiting import wait_until
 
 
@@ -76,3 +77,19 @@ def test_token_reveals_nothing_of_the_log(cluster):
     for guess in token, f"{cluster_id}{2**62:016x}", f"{cluster_id}{index}{1:016x}":
         response = api.get_response(build_timeline_path("tokens"), token=guess, consistency="stale")
         assert response.parse_json() == {"events": [event]}
+
+
+def test_node_that_cannot_store_a_revocation_does_not_confirm_it(new_cluster, tmp_path):
+    failing_io = FailingIo(tmp_path / "rule")
+    new_cluster.bring_up("--shards", 1, environment=failing_io.environment)
+    new_cluster.create_key("admin")
+    command = "keys", "revoke", create_read_key(new_cluster)[0]
+    pattern = f"{new_cluster.get_data_directory('node-2')}/TOPOLOGY*"
+    failing_io.start_failures("sync", "ENOSPC", pattern)
+    result = new_cluster.run_json_command(*command, expected_exit_code=1)
+    assert "node-2" in result["unconfirmed_nodes"]
+    failing_io.stop_failures()
+    wait_until(
+        lambda: new_cluster.run_command(*command, expected_exit_code=None).returncode == 0,
+        "the confirmation",
+    )

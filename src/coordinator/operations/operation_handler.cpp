@@ -184,8 +184,11 @@ Task<StatusOr<proto::UpdateKeysResponse>> OperationHandler::UpdateKeys(
   *response.mutable_keys() = SelectKeyBuckets(
       state_.GetTopology()->GetMessage().api_keys(),
       [&](const auto& bucket) { return !request.has_change() || bucket.number() == number; });
+  // A node that has not stored a revocation accepts the key again after a restart.
   const std::vector<std::string> names = co_await WaitForPropagation(
-      response.keys().version(), request.has_change() ? kKeyPropagationTimeout : 0s);
+      response.keys().version(), request.has_change() ? kKeyPropagationTimeout : 0s,
+      request.change().has_added() ? &NodeTracker::Heartbeat::topology_version
+                                   : &NodeTracker::Heartbeat::stored_keys_version);
   response.mutable_unconfirmed_node_names()->Add(names.begin(), names.end());
   co_return response;
 }
@@ -224,13 +227,14 @@ Task<StatusOr<proto::FinalizeUpgradeResponse>> OperationHandler::FinalizeUpgrade
   co_return response;
 }
 
-Task<std::vector<std::string>> OperationHandler::WaitForPropagation(LogIndex topology_version,
-                                                                    Duration timeout) {
+Task<std::vector<std::string>> OperationHandler::WaitForPropagation(
+    LogIndex topology_version, Duration timeout,
+    LogIndex NodeTracker::Heartbeat::* reported_version) {
   Clock& clock = runtime_.clock;
   const TimePoint deadline = clock.GetTime() + timeout;
   while (true) {
     std::vector<std::string> names =
-        node_tracker_.ListOutdatedNodes(*state_.GetTopology(), topology_version);
+        node_tracker_.ListOutdatedNodes(*state_.GetTopology(), topology_version, reported_version);
     if (names.empty() || clock.GetTime() >= deadline) co_return names;
     co_await SleepFor(clock, kPropagationPollInterval);
   }

@@ -45,7 +45,10 @@ class OperationHandler {
   Task<StatusOr<proto::FinalizeUpgradeResponse>> FinalizeUpgrade(
       const proto::FinalizeUpgradeRequest& request);
   // Returns the names of the nodes that have not reported topology_version within timeout.
-  Task<std::vector<std::string>> WaitForPropagation(LogIndex topology_version, Duration timeout);
+  Task<std::vector<std::string>> WaitForPropagation(
+      LogIndex topology_version, Duration timeout,
+      LogIndex NodeTracker::Heartbeat::* reported_version =
+          &NodeTracker::Heartbeat::topology_version);
   Task<StatusOr<proto::UpdateRetentionResponse>> UpdateRetention(
       const proto::UpdateRetentionRequest& request) {
     return retention_driver_.UpdateRetention(request);
