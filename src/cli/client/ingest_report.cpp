@@ -149,7 +149,7 @@ Status IngestReport::PrintSummary(OutputFormat format, bool is_retraction) const
                             uncertain_duplicate_count_));
     }
     if (erased_count_ > 0) {
-      PrintText(fmt::format("Did not store {} that an erasure or a retraction covers.\n",
+      PrintText(fmt::format("Did not store {}: erased or retracted earlier.\n",
                             FormatCount(erased_count_, noun)));
     }
     for (const std::string& gap : gaps_) PrintText(fmt::format("Gap: {}\n", EscapeText(gap)));
