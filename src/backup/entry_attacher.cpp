@@ -116,12 +116,12 @@ Task<Status> EntryAttacher::AttachEntry(BackupEntry entry) {
   if (row_count > 0) {
     ++attach_count_;
     response.clear_has_complete_counts();
-    const auto [status, has_sent_commit] =
+    const Attacher::Result result =
         co_await replica->GetAttacher().AttachParts(source_, std::move(staged));
-    has_unknown_outcome_ |= has_sent_commit && !status.ok();
+    has_unknown_outcome_ |= result.may_have_committed && !result.status.ok();
     response.set_has_complete_counts(--attach_count_ == 0 && had_complete_counts_ &&
                                      !has_unknown_outcome_);
-    CO_RETURN_IF_ERROR(status);
+    CO_RETURN_IF_ERROR(result.status);
   }
   proto::BackupCounts& counts = *response.mutable_counts();
   counts.set_inserted_count(counts.inserted_count() + row_count);

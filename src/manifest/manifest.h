@@ -32,6 +32,12 @@ struct ManifestEntry {
 // The entry of a new part, all of whose rows are visible.
 inline ManifestEntry MakeEntry(const PartInfo& part) { return {part, part.hash_range}; }
 
+// entry is one that edit adds. An edit may hold inserts, merges and attaches, and only the rows of
+// a merge were inserted before it.
+inline bool IsMergeOutput(const ManifestEntry& entry, const proto::ShardEdit& edit) {
+  return entry.insert_versions.last < edit.version();
+}
+
 ManifestEntry FromProto(const proto::ManifestEntry& entry);
 void ToProto(const ManifestEntry& entry, proto::ManifestEntry* output);
 

@@ -143,7 +143,11 @@ StatusOr<std::vector<PartInfo>> MergeParts(std::span<const VisiblePart> inputs,
     write_status = std::move(status);
     return false;
   };
-  RETURN_IF_ERROR(ScanParts(inputs, HashRange{}, std::nullopt, add_row, failed_part));
+  const auto add_duplicate = [&](const StampedRow& row) {
+    if (options.on_duplicate && row.GetTime() >= options.cutoff_us) options.on_duplicate(row);
+  };
+  RETURN_IF_ERROR(ScanParts(inputs, HashRange{}, std::nullopt, add_row, failed_part, kSkipErasedRow,
+                            add_duplicate));
   RETURN_IF_ERROR(write_status);
   return writer.FinishOutputs();
 }

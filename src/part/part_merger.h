@@ -14,10 +14,13 @@ namespace waybill {
 
 // Visits the visible rows of parts within hash_range, in row order. If after is set, the scan
 // starts with the first greater row. Blocks. If reading a part fails, failed_part is set to its id.
-// The erased rows go to visit_erased_row instead.
+// The erased rows go to visit_erased_row instead. Of equal rows, visitor gets the one with the
+// lowest stamp, and on_duplicate the others.
+using DuplicateVisitor = std::function<void(const StampedRow&)>;
 Status ScanParts(std::span<const VisiblePart> parts, HashRange hash_range,
                  std::optional<RowView> after, RowVisitor visitor, PartId& failed_part,
-                 RowVisitor visit_erased_row = kSkipErasedRow);
+                 RowVisitor visit_erased_row = kSkipErasedRow,
+                 const DuplicateVisitor& on_duplicate = nullptr);
 
 struct MergeOutputFile {
   PartId id;
@@ -41,14 +44,15 @@ struct MergeOptions {
   std::function<RowStamp(const StampedRow&)> compute_stamp;
   // If set, it is incremented for each row, so that another thread can detect a stall.
   std::atomic<uint64_t>* row_count = nullptr;
+  // If set, it gets each visible row that the outputs omit because they have an equal one.
+  DuplicateVisitor on_duplicate;
   // Creates an empty file for the next output.
   std::function<StatusOr<MergeOutputFile>()> create_output;
 };
 
 // Writes and syncs outputs that together hold exactly the visible rows of inputs. Blocks, and uses
-// bounded memory. If reading an input fails, failed_part is set to its id. Two equal rows are
-// kFailedPrecondition. The results are in the order of the create_output calls; after an error,
-// the caller removes the files.
+// bounded memory. If reading an input fails, failed_part is set to its id. The results are in the
+// order of the create_output calls; after an error, the caller removes the files.
 StatusOr<std::vector<PartInfo>> MergeParts(std::span<const VisiblePart> inputs,
                                            const MergeOptions& options, PartId& failed_part);
 

@@ -1,5 +1,7 @@
 // ScanParts, a k-way merge of the rows of several parts.
 #include <algorithm>
+#include <tuple>
+#include <utility>
 
 #include "part/part_cursor.h"
 #include "part/part_merger.h"
@@ -21,6 +23,7 @@ struct ScanInput {
   InputState state = InputState::kUnopened;
   std::span<const StampedRow> rows;  // The rest of the current block.
   std::unique_ptr<RowCursor> cursor;
+  bool is_duplicate = false;  // The first of rows has lost a comparison with an equal row.
 };
 
 // Reading the row's size would wait for it, so this fetches that of a usual event.
@@ -40,7 +43,8 @@ class PartScanner {
                                   kMaxReadAheadBytes)),
         losers_(inputs_.size()) {}
 
-  Status VisitRows(RowVisitor visitor, RowVisitor visit_erased_row, PartId& failed_part) {
+  Status VisitRows(RowVisitor visitor, RowVisitor visit_erased_row,
+                   const DuplicateVisitor& on_duplicate, PartId& failed_part) {
     for (Key winner = BuildSubtree(1);; winner = ReplayMatches(winner.input_index)) {
       ScanInput& input = inputs_[winner.input_index];
       if (input.state == InputState::kFinished) return OkStatus();
@@ -49,10 +53,16 @@ class PartScanner {
         // With hundreds of inputs, a block has left the cache before its next row is due.
         if (input.rows.size() > 2) PrefetchRow(input.rows[2]);
         const PartErasures* const erasures = input.erasures;
-        const bool should_continue = erasures == nullptr ? visitor(row)
+        const auto visit_row = [&, is_duplicate = std::exchange(input.is_duplicate, false)](
+                                   const StampedRow& visible_row) {
+          if (!is_duplicate) return visitor(visible_row);
+          if (on_duplicate) on_duplicate(visible_row);
+          return true;
+        };
+        const bool should_continue = erasures == nullptr ? visit_row(row)
                                      : erasures->CoversRow(row)
                                          ? visit_erased_row(row)
-                                         : visitor(erasures->ReorderRow(row));
+                                         : visit_row(erasures->ReorderRow(row));
         if (!should_continue) return OkStatus();
         input.rows = input.rows.subspan(1);
         if (!input.rows.empty()) continue;
@@ -88,13 +98,24 @@ class PartScanner {
             input_index};
   }
 
-  bool IsLess(Key left, Key right) const {
+  // A row that is second in the tree has lost against the winner itself, so each of several equal
+  // rows but the first loses a comparison with an equal one.
+  bool IsLess(Key left, Key right) {
     if (left.hash != right.hash) return left.hash < right.hash;
-    const ScanInput& left_input = inputs_[left.input_index];
-    const ScanInput& right_input = inputs_[right.input_index];
+    ScanInput& left_input = inputs_[left.input_index];
+    ScanInput& right_input = inputs_[right.input_index];
     if (left_input.state != right_input.state) return left_input.state < right_input.state;
-    return left_input.state == InputState::kReading &&
-           left_input.rows.front() < right_input.rows.front();
+    if (left_input.state != InputState::kReading) return false;
+    const auto order = left_input.rows.front() <=> right_input.rows.front();
+    if (order != 0) [[likely]]
+      return order < 0;
+    const auto get_rank = [this](Key key) {
+      const RowStamp stamp = inputs_[key.input_index].rows.front().stamp;
+      return std::tuple(int64_t(stamp.order_version), stamp.commit_version, key.input_index);
+    };
+    const bool is_less = get_rank(left) < get_rank(right);
+    (is_less ? right_input : left_input).is_duplicate = true;
+    return is_less;
   }
 
   // Node n has the children 2n and 2n + 1, and input i is the leaf inputs_.size() + i. Returns the
@@ -131,7 +152,7 @@ class PartScanner {
 
 Status ScanParts(std::span<const VisiblePart> parts, HashRange hash_range,
                  std::optional<RowView> after, RowVisitor visitor, PartId& failed_part,
-                 RowVisitor visit_erased_row) {
+                 RowVisitor visit_erased_row, const DuplicateVisitor& on_duplicate) {
   // A copy, because the visitor may overwrite the caller's cursor before an input is opened.
   std::string after_bytes;
   if (after) {
@@ -149,7 +170,8 @@ Status ScanParts(std::span<const VisiblePart> parts, HashRange hash_range,
     inputs.push_back({part.get(), may_have_erased_rows ? &erasures : nullptr, range});
   }
   if (inputs.empty()) return OkStatus();
-  return PartScanner(std::move(inputs), after).VisitRows(visitor, visit_erased_row, failed_part);
+  return PartScanner(std::move(inputs), after)
+      .VisitRows(visitor, visit_erased_row, on_duplicate, failed_part);
 }
 
 }  // namespace waybill

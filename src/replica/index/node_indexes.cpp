@@ -101,10 +101,8 @@ void NodeIndexes::InheritCoverage(const ShardState& state, const proto::ShardEdi
   }
   std::vector<PartInfo> outputs;
   for (const proto::ManifestEntry& added : edit.added()) {
-    // An inserted or attached part has the version of the edit.
     const ManifestEntry entry = FromProto(added);
-    if (entry.level > 0 && entry.insert_versions.last < edit.version())
-      outputs.push_back(entry.part);
+    if (IsMergeOutput(entry, edit)) outputs.push_back(entry.part);
   }
   for (auto& [field, updater] : field_indexes_) updater.GetIndex().InheritCoverage(inputs, outputs);
 }

@@ -47,10 +47,7 @@ Task<> Attacher::RunAttach(std::shared_ptr<AttachSource> source, StagedParts sta
     source->commit_ended.NotifyAll();
   }
   if (!outcome.has_sent_commit) state_.AbandonMerge(staged.parts);
-  // No replica inserts these rows again if the log loses the commit, so a journal must prove that.
-  if (outcome.status.ok()) {
-    co_await state_.GetJournal()->Sync(context_.GetTime() + kJournalSyncTimeout);
-  }
+  if (outcome.status.ok()) outcome.status = co_await WaitForJournals();
   result.SetValue(std::move(outcome));
 }
 
@@ -127,10 +124,46 @@ Task<Attacher::Result> Attacher::CommitParts(AttachSource& source, const StagedP
     }
     if (outcome.ok() || absl::IsInvalidArgument(status)) {
       occupied.Update(state_.GetManifest());
-      co_return Result{status, true};
+      // The reply has brought every edit up to the conflict, and one of them would have listed it.
+      const auto part = state_.GetUnlistedParts().find(staged.parts.front().id);
+      const bool has_lost = outcome.ok() && *outcome == proto::COMMIT_OUTCOME_CONFLICT &&
+                            part != state_.GetUnlistedParts().end() && !part->second.was_listed &&
+                            part->second.has_seen_all_edits;
+      co_return Result{status, /*has_sent_commit=*/true, /*may_have_committed=*/!has_lost};
     }
     co_await SleepFor(context_.runtime.clock, kRetryDelay);
   }
+}
+
+Task<Status> Attacher::WaitForJournals() {
+  Clock& clock = context_.runtime.clock;
+  proto::ConfirmRowsRequest request;
+  ToProto(HashRange::MakeEmpty(), request.mutable_hash_range());
+  ToProto(TimeRange::MakeEmpty(), request.mutable_time_range());
+  for (const TimePoint deadline = clock.GetTime() + kJournalSyncTimeout;
+       clock.GetTime() < deadline;) {
+    CO_RETURN_IF_ERROR(state_.CheckServing());
+    request.set_version(state_.GetVersion());
+    HolderPoll poll(clock, tasks_);
+    poll.AddVote(peers_.MakeOwnVote(WaitForOwnJournal(request.version())));
+    for (Peer* peer : peers_.GetPeers()) {
+      if (!peers_.IsUsable(*peer)) continue;
+      poll.AddVote(peers_.RequestVote(kConfirmRowsMethod, *peer, request, kAdoptTimeout));
+    }
+    if (co_await poll.WaitForQuorum(deadline,
+                                    std::bind_front(&PeerGroup::NeedsAnotherRack, &peers_))) {
+      co_return OkStatus();
+    }
+    co_await SleepFor(clock, kRetryDelay);
+  }
+  co_return absl::UnavailableError("fewer than two replicas have synced the commit to a journal");
+}
+
+Task<Status> Attacher::WaitForOwnJournal(LogIndex version) {
+  const bool is_synced = co_await state_.GetChangeSignal().WaitUntil(
+      context_.runtime.clock, context_.GetTime() + kAdoptWaitDuration,
+      [&] { return state_.HasSyncedAttaches(version); });
+  co_return is_synced ? OkStatus() : absl::UnavailableError("the journal is not synced");
 }
 
 Task<Status> Attacher::AdoptParts(proto::AdoptPartsRequest request) {

@@ -37,10 +37,11 @@ class Attacher {
       : context_(context), state_(state), session_(session), peers_(peers), fetcher_(fetcher) {}
 
   // Takes over the files, and commits them with two holders. After a failure the caller must insert
-  // the rows, which are stored already only if has_sent_commit is set.
+  // the rows, which are stored already only if may_have_committed is set.
   struct Result {
     Status status;
     bool has_sent_commit = false;
+    bool may_have_committed = false;
   };
   Task<Result> AttachParts(std::shared_ptr<AttachSource> source, StagedParts staged);
 
@@ -54,6 +55,9 @@ class Attacher {
                                                       const std::vector<PartInfo>& parts);
   Task<Result> CommitParts(AttachSource& source, const StagedParts& staged,
                            proto::CommitRequest commit);
+  // Succeeds once two journals have the attaches of the current version.
+  Task<Status> WaitForJournals();
+  Task<Status> WaitForOwnJournal(LogIndex version);
   Task<> FetchParts(std::vector<PartInfo> parts, Future<Status> result);
   Task<Status> CheckPartsStored(std::vector<PartInfo> parts);
 

@@ -7,7 +7,7 @@
 
 #include "common/log.h"
 #include "manifest/retention.h"
-#include "part/erased_rows.h"
+#include "part/duplicate_rows.h"
 #include "part/part_merger.h"
 #include "runtime/backoff.h"
 
@@ -114,6 +114,7 @@ void Merger::Start() {
     tasks_.Spawn(RunMerges(merge_class));
   }
   tasks_.Spawn(RunPacedPurges());
+  tasks_.Spawn(RemoveDuplicates());
 }
 
 // The writer's CPU and disk are the ones that acknowledgements wait for, so it comes last among the
@@ -279,7 +280,7 @@ Task<Status> Merger::WriteOutputs(const RunningMerge& running, std::vector<Visib
                                                 ? std::numeric_limits<uint64_t>::max()
                                                 : policy.min_day_row_count,
                        .cutoff_us = merge.cutoff_us};
-  auto [outputs, failed_part, erased_rows] = co_await RunOnWorker(
+  auto [outputs, failed_part, erased_rows, duplicate_rows] = co_await RunOnWorker(
       context_.runtime.workers, SelectLane(merge),
       [inputs = std::move(inputs), options, row_count = running.row_count,
        staging = context_.store.GetStagingArea(), part_ids = context_.part_ids]() mutable {
@@ -290,6 +291,8 @@ Task<Status> Merger::WriteOutputs(const RunningMerge& running, std::vector<Visib
           ASSIGN_OR_RETURN(auto file, staging.CreateFile(id));
           return MergeOutputFile{id, std::move(file)};
         };
+        RowSummary duplicates;
+        options.on_duplicate = [&](RowView row) { duplicates += {1, row.ComputeDigest()}; };
         PartId unreadable_input;
         const auto erased = SumErasedRows(inputs, options.cutoff_us, unreadable_input);
         auto result = erased.ok() ? MergeParts(inputs, options, unreadable_input) : erased.status();
@@ -297,11 +300,16 @@ Task<Status> Merger::WriteOutputs(const RunningMerge& running, std::vector<Visib
           for (const PartId id : created_ids) staging.DiscardFile(id);
         }
         return std::tuple(std::move(result), unreadable_input,
-                          erased.value_or(ErasedRows()).summary);
+                          erased.value_or(ErasedRows()).summary, duplicates);
       });
   if (!outputs.ok()) reconciler_.ReportReadError(failed_part, outputs.status());
   CO_ASSIGN_OR_RETURN(merge.outputs, std::move(outputs));
   merge.erased_rows = erased_rows;
+  merge.erased_rows += duplicate_rows;
+  if (duplicate_rows.row_count > 0) {
+    LogError(kDuplicateRowsMessage,
+             {{"shard", state_.GetShardId()}, {"row_count", duplicate_rows.row_count}});
+  }
   co_return OkStatus();
 }
 
@@ -547,12 +555,19 @@ Task<Status> Merger::CheckOutputRows(const Merge& merge) {
           expected += summary;
         }
         PartId failed_part;
-        ASSIGN_OR_RETURN(const ErasedRows erased, SumErasedRows(inputs, cutoff_us, failed_part));
+        ASSIGN_OR_RETURN(ErasedRows erased, SumErasedRows(inputs, cutoff_us, failed_part));
         expected += {-erased.summary.row_count, -erased.summary.row_digest};
         RowSummary actual;
         for (const auto& output : outputs) {
           RETURN_IF_ERROR(output.part->VerifyRows());
           actual += {output.part->GetInfo().row_count, output.part->GetInfo().row_digest};
+        }
+        if (actual.row_count < expected.row_count &&
+            std::ranges::all_of(inputs, [](const auto& input) { return input.part != nullptr; })) {
+          ASSIGN_OR_RETURN(const ErasedRows duplicates,
+                           SummarizeDuplicateRows(inputs, cutoff_us, failed_part));
+          expected += {-duplicates.summary.row_count, -duplicates.summary.row_digest};
+          erased.stamp_digest += duplicates.stamp_digest;
         }
         if (actual == expected)
           return CheckStamps(inputs, outputs, cutoff_us, -erased.stamp_digest);

@@ -46,7 +46,7 @@ class Merger {
     std::vector<PartInfo> outputs;            // Empty if no row of the inputs is visible.
     int64_t cutoff_us = kNoCutoff;            // The outputs omit the rows below it.
     std::optional<uint64_t> erasure_version;  // As in proto::AdoptMergeRequest.
-    RowSummary erased_rows;                   // Known only to the replica that merges.
+    RowSummary erased_rows;  // With the duplicates. Known only to the replica that merges.
 
     bool HasOnlyInsertParts() const;
     // Those of erasures, which may be null, that the merge applies to input.
@@ -121,6 +121,9 @@ class Merger {
   // Lowers cutoff_us, and that of each part's erasures, until no erasure of parts expires that has
   // committed within kErasureExpiryDelayUs. Backups, mirrors and feed consumers need that time.
   Task<Status> KeepRecentErasures(std::span<VisiblePart> parts, int64_t& cutoff_us);
+  // Merges each pair of parts that has a common row. It ends after one complete pass.
+  Task<> RemoveDuplicates();
+  Task<Status> MergeIfRowsAreCommon(PartId left_id, PartId right_id);
   Task<> RunPacedPurges();
   Task<StatusOr<size_t>> PurgeParts(uint64_t erasure_version, bool is_paced);
   Task<Status> PurgePart(PartId id, uint64_t erasure_version, bool is_paced);

@@ -16,6 +16,8 @@ constexpr Duration kMissingReportDelay = 2s;
 // merger, and each may leave the role to another. They agree again when they have forgotten it.
 constexpr Duration kLastMergerLifetime = 10s;
 constexpr int kMaxReportedUnavailableParts = 16;
+constexpr Duration kJournalSyncTimeout = 1min;
+constexpr Duration kJournalRetryDelay = 200ms;
 
 }  // namespace
 
@@ -107,7 +109,31 @@ void ShardState::ApplyUpdate(const proto::ManifestUpdate& update) {
   }
   advance_position();
   if (journal_ && journal_->NeedsRewrite()) RewriteJournal();
+  if (journal_) StartAttachSync();
   changed_.NotifyAll();
+}
+
+// Each attach sets the feed's start version.
+bool ShardState::HasSyncedAttaches(LogIndex version) const {
+  return synced_version_ >= std::min(version, manifest_.GetFeedStartVersion());
+}
+
+void ShardState::StartAttachSync() {
+  if (!is_syncing_attaches_ && !HasSyncedAttaches(GetVersion())) tasks_.Spawn(SyncAttaches());
+}
+
+Task<> ShardState::SyncAttaches() {
+  is_syncing_attaches_ = true;
+  while (!is_retired_ && !HasSyncedAttaches(GetVersion())) {
+    const LogIndex version = GetVersion();
+    if (co_await journal_->Sync(context_.GetTime() + kJournalSyncTimeout)) {
+      synced_version_ = version;
+      changed_.NotifyAll();
+    } else {
+      co_await SleepFor(context_.runtime.clock, kJournalRetryDelay);
+    }
+  }
+  is_syncing_attaches_ = false;
 }
 
 void ShardState::ApplySnapshot(const proto::ManifestSnapshot& snapshot) {
@@ -156,7 +182,7 @@ bool ShardState::ApplyEdit(const proto::ShardEdit& edit) {
 // Lets the duplicate check continue while the output is being fetched. An edit may hold several
 // merges, whose other inputs only add rows that the shard has too.
 void ShardState::KeepMergeInputs(LivePart& output, const proto::ShardEdit& edit) const {
-  if (output.stored || output.entry.level == 0) return;
+  if (output.stored || !IsMergeOutput(output.entry, edit)) return;
   std::vector<LivePart> inputs;
   for (const proto::PartId& id : edit.removed()) {
     const LivePart& input = *index_.FindPart(FromProto(id));
@@ -202,6 +228,7 @@ void ShardState::StartJournal() {
   journal_.emplace(context_.runtime, context_.data_directory, GetIdentity(),
                    context_.topology->GetFormats(), context_.directory_guard);
   RewriteJournal();
+  StartAttachSync();
 }
 
 void ShardState::RewriteJournal() {

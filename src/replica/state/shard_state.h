@@ -96,6 +96,9 @@ class ShardState {
   void StartJournal();
   // Also records which of the unlisted parts a restart may delete.
   void RewriteJournal();
+  // Whether the journal durably has every attach up to version. No replica inserts the rows of an
+  // attached part again if the log loses its commit, so only a journal can show that loss.
+  bool HasSyncedAttaches(LogIndex version) const;
   // Null before StartJournal.
   ManifestJournal* GetJournal() { return journal_ ? &*journal_ : nullptr; }
 
@@ -208,6 +211,8 @@ class ShardState {
   void ApplySnapshot(const proto::ManifestSnapshot& snapshot);
   bool ApplyEdit(const proto::ShardEdit& edit);
   void KeepMergeInputs(LivePart& output, const proto::ShardEdit& edit) const;
+  void StartAttachSync();
+  Task<> SyncAttaches();
   void ListPart(const ManifestEntry& entry);
   void RetirePart(PartId id);
   void SetIncomplete(const LivePart& part, bool is_incomplete);
@@ -234,6 +239,8 @@ class ShardState {
   uint64_t entry_digest_ = 0;
   std::deque<proto::ShardEdit> recent_edits_;
   std::optional<ManifestJournal> journal_;
+  LogIndex synced_version_ = 0;  // journal_ durably has at least this version.
+  bool is_syncing_attaches_ = false;
 
   PartIndex index_;
   ErasureIndex erasure_index_;

@@ -24,6 +24,7 @@ class Cluster:
         self.ca_path = directory / "tls/ca.pem"
         self.admin_key_path = directory / "admin.key"
         self.forgotten_node_names: set[str] = set()
+        self.has_duplicate_events = False
 
     def run_command(self, *arguments: object, **options: Any) -> Any:
         return run_waybill(*arguments, "--dir", self.directory, **options)
@@ -120,6 +121,11 @@ class Cluster:
                 wait_until(Api(node["http_url"]).is_ready, f"the readiness of {name}")
         wait_until(lambda: self.get_status()["healthy"], "a healthy cluster")
 
+    def has_merged_duplicates(self) -> bool:
+        """Return whether a merge has removed the second copy of an event, which hides it."""
+        paths = [Path(node["log_file"]) for node in self.list_processes("node").values()]
+        return any(path.is_file() and b"were stored twice" in path.read_bytes() for path in paths)
+
     def print_log_tails(self) -> None:
         for name, process in self.list_processes().items():
             log_path = Path(process["log_file"])
@@ -135,6 +141,8 @@ def reserve_cluster(directory, cluster_class=Cluster):
         cluster = cluster_class(directory, base_port)
         try:
             yield cluster
+            if cluster.exists() and not cluster.has_duplicate_events:
+                assert not cluster.has_merged_duplicates(), "an event was stored twice"
         finally:
             if cluster.exists():
                 try:

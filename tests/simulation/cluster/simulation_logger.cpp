@@ -6,6 +6,8 @@
 
 #include <cstdio>
 
+#include "part/duplicate_rows.h"
+
 namespace waybill {
 namespace {
 
@@ -36,7 +38,7 @@ SimulationLogger::SimulationLogger(const Scheduler& scheduler, bool is_verbose)
   logger->flush_on(spdlog::level::trace);  // The last lines before an abort matter most.
   spdlog::set_default_logger(std::move(logger));
   SetLogSink(this);
-  SetLogLevel(is_verbose ? LogLevel::kDebug : LogLevel::kOff);
+  SetLogLevel(is_verbose ? LogLevel::kDebug : LogLevel::kError);
 }
 
 SimulationLogger::~SimulationLogger() {
@@ -45,6 +47,7 @@ SimulationLogger::~SimulationLogger() {
 }
 
 void SimulationLogger::WriteEvent(const LogEvent& event) {
+  has_omitted_duplicates_ |= event.message == kDuplicateRowsMessage;
   if (event.level == LogLevel::kCritical) {  // A failed check, which ends the process.
     fmt::print(stderr, "{}\n", FormatLogText(event));
     return;

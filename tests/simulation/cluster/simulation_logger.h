@@ -20,7 +20,11 @@ class SimulationLogger final : public LogSink {
   void WriteEvent(const LogEvent& event) override;
   void Flush() override {}
 
+  // Such a merge hides a duplicate from every later read.
+  bool HasMergeOmittedDuplicates() const { return has_omitted_duplicates_; }
+
  private:
+  bool has_omitted_duplicates_ = false;
   std::shared_ptr<spdlog::logger> previous_logger_;
 };
 

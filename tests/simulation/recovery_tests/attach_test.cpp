@@ -1,17 +1,22 @@
 // Restores of another cluster's backup that attach its parts, beside resends of its events and
 // faults.
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_join.h>
+
 #include "backup/backup_locks.h"
 #include "manifest/log_record.h"
 #include "part/part_writer.h"
 #include "part/row_order.h"
 #include "simulation/recovery_tests/operation_fixture.h"
 #include "storage/layout.h"
+#include "storage/manifest_journal.h"
 
 namespace waybill {
 namespace {
 
 constexpr const char* kRoot = "/mount";
 constexpr const char* kPath = "/mount/backups";
+constexpr const char* kStaging = "/data/staging";
 constexpr const char* kBackupName = "20260305T131800.250Z";
 constexpr ClusterId kSourceClusterId = 0x50c;
 constexpr int kDayCount = 24;
@@ -20,7 +25,13 @@ constexpr int kRowsPerPart = 20;
 
 class AttachTest : public OperationFixture {
  protected:
-  AttachTest() : OperationFixture([](Scenario& scenario) { scenario.node.backup = {kRoot}; }) {
+  explicit AttachTest(const std::function<void(Scenario&)>& adjust_scenario = nullptr,
+                      bool should_plant_duplicates = false)
+      : OperationFixture([&](Scenario& scenario) {
+          scenario.node.backup = {kRoot};
+          if (adjust_scenario) adjust_scenario(scenario);
+        }) {
+    has_planted_duplicates_ = should_plant_duplicates;
     EXPECT_EQ(shared_disk_.CreateDirectories(kRoot), OkStatus());
     for (Server* node : cluster_.GetNodes()) node->process.GetDisk().Mount(kRoot, &shared_disk_);
     WriteBackup();
@@ -39,6 +50,11 @@ class AttachTest : public OperationFixture {
           row);
       rows.emplace_back(sent_rows_.insert(row).first->data());
       backup_rows_[day].push_back(std::move(row));
+    }
+    // Nothing compares the parts of one backup with each other.
+    if (has_planted_duplicates_ && backup_rows_[day].size() > kRowsPerPart) {
+      rows.back() = RowView(sent_rows_.find(backup_rows_[day].front())->data());
+      backup_rows_[day].pop_back();
     }
     std::ranges::sort(rows);
     const std::vector<uint64_t> versions(rows.size(),
@@ -83,8 +99,7 @@ class AttachTest : public OperationFixture {
     ASSERT_EQ(EndBackup(directory, kBackupName), OkStatus());
   }
 
-  // Requires each event of the backup exactly once, and returns the counts of the restore.
-  proto::BackupCounts RunRestore() {
+  void WaitForRestore() {
     proto::OperationSpec spec;
     spec.set_kind(proto::OPERATION_KIND_RESTORE);
     spec.set_directory(kPath);
@@ -92,10 +107,15 @@ class AttachTest : public OperationFixture {
     resends_.CancelTasks();
     EXPECT_TRUE(world_.RunUntil([&] { return faults_.IsEmpty(); }));
     for (const auto& rows : backup_rows_) acknowledged_rows_.insert(rows.begin(), rows.end());
+  }
+
+  // Requires each event of the backup exactly once, and returns the counts of the restore.
+  proto::BackupCounts RunRestore() {
+    WaitForRestore();
     proto::BackupCounts counts;
     for (const auto status = world_.RunTask(FetchStatus());
          const auto& entry : status.operations()) {
-      if (entry.operation().spec().kind() == spec.kind())
+      if (entry.operation().spec().kind() == proto::OPERATION_KIND_RESTORE)
         counts = entry.operation().backup().counts();
     }
     EXPECT_EQ(counts.inserted_count() + counts.duplicate_count(), kRowCount);
@@ -110,6 +130,9 @@ class AttachTest : public OperationFixture {
         if (added.level() > 0 && added.first_insert_version() == effect.edit().version()) {
           attached_days_.insert(GetDay(added.time_range().first()));
           attached_row_count_ += added.row_count();
+          attaches_[FormatPartId(FromProto(added.id()))] = {effect.edit().version(),
+                                                            GetDay(added.time_range().first()),
+                                                            !effect.edit().removed().empty()};
         }
       }
     }
@@ -120,8 +143,7 @@ class AttachTest : public OperationFixture {
     for (Random& random = world_.GetRandom();;) {
       co_await SleepFor(cluster_.GetClientClock(), random.DrawDuration({0ms, 30ms}));
       if (attached_days_.empty()) continue;
-      const int64_t first_day = GetDay(kSimulatedEpochUs) - kDayCount - 1;
-      const int64_t day = *attached_days_.rbegin() - first_day + random.DrawInteger(0, 1);
+      const int64_t day = *attached_days_.rbegin() - GetFirstDay() + random.DrawInteger(0, 1);
       const std::string row =
           random.DrawElement(backup_rows_[std::min<size_t>(day, kDayCount - 1)]);
       co_await SimulatedCluster::CallNode<WriteResult>(
@@ -129,10 +151,36 @@ class AttachTest : public OperationFixture {
     }
   }
 
+  static int64_t GetFirstDay() { return GetDay(kSimulatedEpochUs) - kDayCount - 1; }
+
+  // Keeps the first replica, which writes after each attach, from fetching one part at a time. If
+  // that part is attached in one record with a merge, it sends the part's day again.
+  Task<> ResendRowsThatTheWriterLacks() {
+    Clock& clock = cluster_.GetClientClock();
+    Server& writer = *ListReplicas(0).front();
+    std::string& full_path_prefix = writer.process.GetDisk().GetOptions().full_path_prefix;
+    const absl::Cleanup free_space = [&] { full_path_prefix.clear(); };
+    for (;; full_path_prefix.clear()) {
+      co_await SleepFor(clock, 100us);
+      Server* const attacher = FindAttacher();
+      if (attacher == nullptr || attacher == &writer) continue;
+      const std::string name = attacher->process.GetDisk().ListDirectory(kStaging)->back().name;
+      const std::string id = name.substr(0, name.find('.'));
+      full_path_prefix = JoinPath(kStaging, id);
+      const TimePoint deadline = clock.GetTime() + 2s;
+      while (!attaches_.contains(id) && clock.GetTime() < deadline) co_await SleepFor(clock, 1ms);
+      if (!attaches_.contains(id) || !attaches_[id].is_beside_merge) continue;
+      const std::string rows = absl::StrJoin(backup_rows_[attaches_[id].day - GetFirstDay()], "");
+      ++lacking_resend_count_;
+      co_await SimulatedCluster::CallNode<WriteResult>(
+          writer, [rows](NodeProgram& program) { return program.WriteRows(rows); });
+    }
+  }
+
   // The replica that is copying a part of the backup, or null.
   Server* FindAttacher() {
     for (Server* node : ListReplicas(0)) {
-      const auto files = node->process.GetDisk().ListDirectory("/data/staging");
+      const auto files = node->process.GetDisk().ListDirectory(kStaging);
       for (const DirectoryEntry& file : files.value_or(std::vector<DirectoryEntry>())) {
         if (file.name.ends_with(kPartialSuffix)) return node;
       }
@@ -186,6 +234,14 @@ class AttachTest : public OperationFixture {
 
   static constexpr int kRowCount = kDayCount * kPartsPerDay * kRowsPerPart;
 
+  struct Attach {
+    LogIndex version = 0;
+    int64_t day = 0;
+    bool is_beside_merge = false;
+  };
+
+  std::map<std::string, Attach> attaches_;  // By part id.
+  int lacking_resend_count_ = 0;
   SimulatedDisk& shared_disk_ = world_.AddProcess("file server").GetDisk();
   std::array<std::vector<std::string>, kDayCount> backup_rows_;
   std::set<int64_t> attached_days_;
@@ -208,7 +264,8 @@ TEST_P(AttachTest, StoresEachEventOnceBesideResends) {
 TEST_P(AttachTest, DelayedCommitLosesBesideResends) {
   StopLoad();
   faults_.Spawn(ResendDuringFirstCommit());
-  RunRestore();
+  const proto::BackupCounts counts = RunRestore();
+  EXPECT_EQ(counts.inserted_count(), 0) << "the restore counts a client's events as its own";
 }
 
 TEST_P(AttachTest, StoresEachEventOnceDespiteCrashesAndASplit) {
@@ -217,7 +274,68 @@ TEST_P(AttachTest, StoresEachEventOnceDespiteCrashesAndASplit) {
   EXPECT_EQ(RunRestore().inserted_count(), kRowCount);
 }
 
+// Most records have a merge.
+class AttachBesideMergesTest : public AttachTest {
+ protected:
+  AttachBesideMergesTest()
+      : AttachTest([](Scenario& scenario) {
+          scenario.coordinator.min_append_interval = 150ms;
+          scenario.node.replica.merge.insert_merge_delay = 100ms;
+          scenario.node.replica.merge.fan_in = 2;
+        }) {}
+};
+
+TEST_P(AttachBesideMergesTest, WriterWaitsForAnAttachedPartThatItLacks) {
+  resends_.Spawn(ResendRowsThatTheWriterLacks());
+  RunRestore();
+  EXPECT_GT(lacking_resend_count_, 0);
+}
+
+// A merge would sync the journals, and remove the duplicates that it meets.
+void DisableTierMerges(Scenario& scenario) {
+  scenario.node.replica.merge.fan_in = 1000;
+  scenario.node.replica.merge.idle_merge_delay = 1h;
+}
+
+class UnmergedAttachTest : public AttachTest {
+ protected:
+  UnmergedAttachTest() : AttachTest(DisableTierMerges) {}
+};
+
+// Otherwise the two other replicas could confirm a log that has lost the commit.
+TEST_P(UnmergedAttachTest, TwoJournalsHaveEveryAttachOfAFinishedRestore) {
+  StopLoad();
+  RunFor(5s);
+  WaitForRestore();
+  LogIndex last_version = 0;
+  for (const auto& [id, attach] : attaches_) last_version = std::max(last_version, attach.version);
+  ASSERT_GT(last_version, 0);
+  int witness_count = 0;
+  for (Server* node : ListReplicas(0)) {
+    StopServer(*node);
+    const auto journals = ReadManifestJournals(node->process.GetDisk(), "/data").value();
+    witness_count += journals.at(0).manifest.GetVersion() >= last_version;
+  }
+  EXPECT_GE(witness_count, 2) << "an attach is not durable";
+}
+
+class PlantedDuplicatesTest : public AttachTest {
+ protected:
+  PlantedDuplicatesTest() : AttachTest(DisableTierMerges, /*should_plant_duplicates=*/true) {}
+};
+
+TEST_P(PlantedDuplicatesTest, RestartedReplicaRemovesTheSecondCopies) {
+  StopLoad();
+  WaitForRestore();
+  ListReplicas(0)[GetParam() % 3]->process.Crash();
+  RunFor(20s);
+  ExpectAllEvents();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, AttachTest, testing::Range<uint64_t>(1, 9));
+INSTANTIATE_TEST_SUITE_P(Seeds, AttachBesideMergesTest, testing::Range<uint64_t>(1, 17));
+INSTANTIATE_TEST_SUITE_P(Seeds, UnmergedAttachTest, testing::Range<uint64_t>(1, 5));
+INSTANTIATE_TEST_SUITE_P(Seeds, PlantedDuplicatesTest, testing::Range<uint64_t>(1, 5));
 
 }  // namespace
 }  // namespace waybill

@@ -206,7 +206,9 @@ void RecoveryFixture::ExpectAllEvents() {
   EXPECT_TRUE(std::ranges::includes(stored_rows, acknowledged_rows_)) << "an event is lost";
   EXPECT_TRUE(std::ranges::includes(sent_rows_, stored_rows)) << "an event was never sent";
   EXPECT_EQ(CountEvents(DrawRunningNode(), proto::CONSISTENCY_STRONG),
-            StatusOr<uint64_t>(stored_rows.size()));
+            StatusOr<uint64_t>(stored_rows.size()))
+      << "a duplicate event, which only the export omits";
+  EXPECT_EQ(logger_.HasMergeOmittedDuplicates(), has_planted_duplicates_) << "a duplicate event";
 }
 
 }  // namespace waybill

@@ -53,6 +53,7 @@ class RecoveryFixture : public testing::TestWithParam<uint64_t> {
   std::set<std::string> acknowledged_rows_;
   std::set<std::string> sent_rows_;
   proto::Topology topology_;
+  bool has_planted_duplicates_ = false;
 
  private:
   Task<> RunWriter();

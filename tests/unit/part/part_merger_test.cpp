@@ -1,3 +1,6 @@
+#include <random>
+
+#include "part/duplicate_rows.h"
 #include "part/merge_plan.h"
 #include "unit/part/part_test_support.h"
 
@@ -206,12 +209,35 @@ TEST_P(PartMergerTest, EncodingDependsOnSize) {
   EXPECT_FALSE(plan_encoding(1000).has_row_filter);
 }
 
-TEST_P(PartMergerTest, EqualRowsFailWithoutBlamingInput) {
+TEST_P(PartMergerTest, OutputsHaveEqualRowsOnce) {
+  const RowList rows = MakeShipmentRows(100);
+  std::mt19937_64 random(1);
+  uint64_t copy_count = 0;
+  for (int input_count = 0; input_count < 6; ++input_count) {
+    RowList copies;
+    std::ranges::sample(rows, std::back_inserter(copies), 30, random);
+    AddInput(input_count == 2 ? rows : copies);
+    copy_count += inputs.back().part->GetInfo().row_count;
+  }
+  RowSummary omitted;
+  options.on_duplicate = [&](RowView row) { omitted += {1, row.ComputeDigest()}; };
+  const std::vector<PartInfo> outputs = MergeInputs().value();
+  ASSERT_EQ(outputs.size(), 1);
+  EXPECT_EQ(outputs[0].row_count, rows.size());
+  EXPECT_EQ(outputs[0].row_digest, inputs[2].part->GetInfo().row_digest);
+  EXPECT_EQ(omitted.row_count, copy_count - rows.size());
+  EXPECT_EQ(SummarizeDuplicateRows(inputs, kNoCutoff, failed_part).value().summary, omitted);
+}
+
+TEST_P(PartMergerTest, CommonRowMustBeVisibleInBothParts) {
   const RowList rows = MakeShipmentRows(100);
   AddInput(rows);
   AddInput({rows[50]});
-  EXPECT_EQ(MergeInputs().status().code(), StatusCode::kFailedPrecondition);
-  EXPECT_EQ(failed_part, PartId());
+  AddInput(MakeShipmentRows(100, 1));
+  EXPECT_EQ(HaveCommonRow(inputs[0], inputs[1], failed_part), StatusOr<bool>(true));
+  EXPECT_EQ(HaveCommonRow(inputs[0], inputs[2], failed_part), StatusOr<bool>(false));
+  inputs[0].visible_range.last = RowView(rows[50].data()).GetHash() - 1;
+  EXPECT_EQ(HaveCommonRow(inputs[0], inputs[1], failed_part), StatusOr<bool>(false));
 }
 
 TEST_P(PartMergerTest, UnreadableInputIsNamed) {
