@@ -90,6 +90,8 @@ waybill_add_mutation(no_chain_duplicate_check replica write/group_committer.cpp
   "chain_.ContainsAnyRow(batch)" "false")
 waybill_add_mutation(no_pending_head manifest record_builder_commits.cpp
   "edit->second->has_head()" "false")
+waybill_add_mutation(no_sent_mark replica write/group_committer.cpp
+  "submission->batch->MarkSent();" "")
 waybill_add_mutation(no_rising_version replica write/commit_chain.cpp
   "previous.commit_version + 1" "previous.commit_version")
 waybill_add_mutation(no_undecided_part_wait coordinator log/log_confirmation.cpp
@@ -120,6 +122,10 @@ waybill_add_mutation(no_attach_head manifest record_builder_commits.cpp
   "if (commit.is_attach) SetAttachHead(request, manifest);" "")
 waybill_add_mutation(no_occupied_ranges replica merge/occupied_ranges.cpp
   "AddBox({entry.visible_range, entry.part.time_range});" "")
+waybill_add_mutation(attach_as_merge replica state/shard_state.cpp
+  "!IsMergeOutput(output.entry, edit)" "output.entry.level == 0")
+waybill_add_mutation(no_attach_sync replica state/shard_state.cpp
+  "return synced_version_ >= std::min(version, manifest_.GetFeedStartVersion());" "return true;")
 waybill_add_mutation(no_read_erasures replica replica.cpp "part->Pin(erasures)" "part->Pin()")
 waybill_add_mutation(no_read_reorders part erasure_set.cpp
   "order_version = std::min(order_version, entry.order_version);" "")

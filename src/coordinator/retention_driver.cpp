@@ -9,6 +9,7 @@
 #include "coordinator_client/retention_checks.h"
 #include "event/timestamp.h"
 #include "manifest/retention.h"
+#include "part/erasure_set.h"
 
 namespace waybill {
 namespace {
@@ -229,12 +230,26 @@ Task<Status> RetentionDriver::CountExpiredRows(proto::RetentionPlan& plan) {
     }
     plan.set_total_row_count(plan.total_row_count() + metadata->GetTotals().row_count);
     if (cutoff_us == topology->GetCutoff()) continue;
+    if (state_.MayLackUndecidedParts(shard.id())) {
+      co_return MakeError(StatusCode::kResourceExhausted,
+                          "shard {} is unconfirmed, so the events that would expire cannot be "
+                          "counted; see `waybill status`",
+                          shard.id());
+    }
+    for (const auto& [id, entry] : metadata->GetManifest().GetPendingParts()) {
+      if (entry.part.time_range.first >= cutoff_us) continue;
+      plan.set_max_expired_row_count(plan.max_expired_row_count() + entry.part.row_count);
+    }
+    // No entry says how many of its rows they cover.
+    const bool has_erasures = std::ranges::any_of(
+        metadata->GetManifest().GetEntries(),
+        [](const auto& element) { return HasErasureRows(element.second.part); });
     for (const auto& [id, entry] : metadata->GetManifest().GetEntries()) {
       if (entry.part.time_range.first >= cutoff_us) continue;
       // The entry does not say how many of a part's rows are visible, or have expired already.
       if (!entry.IsWhollyVisible() && !shared_part_ids.insert(id).second) continue;
       plan.set_max_expired_row_count(plan.max_expired_row_count() + entry.part.row_count);
-      if (entry.IsWhollyVisible() && entry.part.IsExpired(cutoff_us) &&
+      if (!has_erasures && entry.IsWhollyVisible() && entry.part.IsExpired(cutoff_us) &&
           entry.part.time_range.first >= topology->GetCutoff()) {
         plan.set_min_expired_row_count(plan.min_expired_row_count() + entry.part.row_count);
       }

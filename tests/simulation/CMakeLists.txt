@@ -81,10 +81,9 @@ waybill_add_mutation_test(recreated_download "backup" mutation_no_publish_lock)
 # About one seed in 200 detects it, and the test ends at the first.
 set(seed_arguments --seed 1 --seeds 5000)
 waybill_add_mutation_test(no_segment_path_check "durability")
-# In about one seed of 2,000, a resend overlaps the accepted loss of its event.
+# A resend has once overlapped the accepted loss of its event in this seed.
 set(seed_arguments --seed 201177 --seeds 1)
 add_test(NAME simulator_resend_beside_an_accepted_loss COMMAND waybill_simulator ${seed_arguments})
-waybill_add_mutation_test(no_loss_check "acknowledgement")
 
 # Passes only if the mutation makes one of the tests in recovery_tests/<file_name>.cpp that match
 # filter print pattern.
@@ -110,6 +109,13 @@ endforeach()
 foreach(mutation no_attach_overlap_check no_attach_head no_occupied_ranges)
   waybill_add_scripted_mutation_test(${mutation} attach_test *BesideResends* "a duplicate event")
 endforeach()
+waybill_add_scripted_mutation_test(attach_as_merge attach_test *AttachBesideMergesTest*
+  "a duplicate event")
+waybill_add_scripted_mutation_test(no_attach_sync attach_test *UnmergedAttachTest*
+  "an attach is not durable")
+waybill_add_scripted_mutation_test(no_loss_check accepted_loss_test * "a lost event is acknowledged")
+waybill_add_scripted_mutation_test(no_sent_mark repeated_write_count_test *Requeued*
+  "a stored batch is refused")
 set(pattern "a read lacks an acknowledged event")
 waybill_add_scripted_mutation_test(no_undecided_part_wait undecided_parts_test
   *.OldLogAfterThePowerLossOfASite/* ${pattern})

@@ -57,7 +57,13 @@ Task<StatusOr<GroupCommitter::InsertedCounts>> GroupCommitter::CommitBatch(
                                           "shard {} did not commit in time", state_.GetShardId()));
   }
   checked_version = submission->checked_version;
-  co_return co_await submission->result.TakeValue();
+  StatusOr<InsertedCounts> result = co_await submission->result.TakeValue();
+  if (GetWriteOutcome(result.status()) == WriteOutcome::kNotApplied &&
+      submission->batch->WasSent()) {
+    // Unlike the refusal itself, this does not tell a gateway that nothing was stored.
+    co_return AddContext(result.status(), "the commit is undecided");
+  }
+  co_return result;
 }
 
 // Commits through two relays would overtake each other, so a second one waits for the first's
@@ -229,6 +235,7 @@ Task<> GroupCommitter::StartGroup(SubmissionQueue group) {
       link->cohort = submission->cohort;
     }
     in_flight_.push_back(submission);
+    submission->batch->MarkSent();
     batches.push_back(submission->batch);
     trace.row_count += submission->batch->GetRows().size();
   }
@@ -295,10 +302,7 @@ void GroupCommitter::HandleFailedAttempt(const Status& error) {
   Status cause = peers_.CheckCanCommit();
   cause.Update(peers_.CheckDiskSpace());
   if (cause.ok()) return;
-  // Unlike the cause itself, this does not tell a gateway that nothing was stored.
-  const Status uncertain_error =
-      absl::IsResourceExhausted(cause) ? AddContext(cause, "the commit is undecided") : cause;
-  for (const auto& submission : in_flight_) submission->result.SetValue(uncertain_error);
+  for (const auto& submission : in_flight_) submission->result.SetValue(cause);
   FailQueuedSubmissions(cause);
 }
 

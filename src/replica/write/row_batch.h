@@ -54,6 +54,10 @@ class RowBatch {
   HashRange GetStoredHashRange() const { return stored_hash_range_; }
   TimeRange GetStoredTimeRange() const { return stored_time_range_; }
 
+  // Whether rows have been in a part, which may have committed whatever its writer concluded.
+  bool WasSent() const { return was_sent_; }
+  void MarkSent() { was_sent_ = true; }
+
   // Whether entry's ranges contain an input row, removed or not.
   bool HasInputRowWithin(const ManifestEntry& entry) const;
 
@@ -81,6 +85,7 @@ class RowBatch {
   std::string bytes_;
   std::vector<Segment> segments_;
   size_t input_row_count_ = 0;
+  bool was_sent_ = false;
   std::vector<RowView> rows_;
   std::vector<uint64_t> digests_;
   std::vector<std::pair<const char*, uint64_t>> order_versions_;  // By the address of the row.

@@ -18,6 +18,8 @@ constexpr Duration kForwardTimeout = 4s;
 constexpr Duration kHandoverTimeout = 100ms;
 constexpr Duration kHandoverPollInterval = 5ms;
 constexpr Duration kConfirmTimeout = 500ms;
+// For the receipts of a replica whose vote the quorum does not need.
+constexpr Duration kReceiptTimeout = 100ms;
 constexpr Duration kClientIdleDelay = 1s;
 constexpr Duration kRateInterval = 250ms;
 constexpr size_t kMaxInlineBytes = 256 * kKiB;
@@ -133,7 +135,7 @@ Task<StatusOr<proto::WriteResponse>> Writer::HandleWrite(proto::WriteRequest req
   admission_times_.erase(admission);
   admitted_bytes_ -= byte_count;
   if (!response.ok()) co_return annotate_error(response.status());
-  response->set_was_repeated(has_lost_reply);
+  if (has_lost_reply) response->set_was_repeated(true);
   co_return response;
 }
 
@@ -243,6 +245,7 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
   response.set_history_id(token->history_id());
   response.set_writer_node_id(context_.node_id);
   response.set_is_idle(is_idle);
+  response.set_was_repeated(batch->WasSent() && !has_committed);
   co_return response;
 }
 
@@ -329,6 +332,13 @@ Task<StatusOr<std::vector<WriteReceipts::Lookup>>> Writer::ConfirmDuplicates(con
   }
   if (co_await poll.WaitForQuorum(context_.GetTime() + kCommitTimeout,
                                   std::bind_front(&PeerGroup::NeedsAnotherRack, &peers_))) {
+    // After restarts, only the slowest replica may know of an earlier attempt.
+    const Duration history =
+        std::max(receipts->front().history, committer_.GetReceipts().FindReceipt(0).history);
+    if (history < WriteReceipts::kGenerationDuration &&
+        context_.topology->HasFeature(kReceiptHistoryFeature)) {
+      co_await poll.WaitForAllVotes(context_.GetTime() + kReceiptTimeout);
+    }
     co_return *receipts;
   }
   co_return MakeError(StatusCode::kUnavailable,
@@ -342,6 +352,7 @@ Task<Status> Writer::WaitUntilRowsHeld(proto::ConfirmRowsRequest request) {
   const bool is_held = co_await state_.GetChangeSignal().WaitUntil(
       context_.runtime.clock, context_.GetTime() + kConfirmTimeout, [&] {
         return state_.GetVersion() >= request.version() &&
+               state_.HasSyncedAttaches(request.version()) &&
                state_.HoldsRows({0, request.version()}, FromProto(request.hash_range()),
                                 FromProto(request.time_range()), excluded_parts);
       });

@@ -25,7 +25,8 @@ class Writer {
   Task<StatusOr<proto::WriteResponse>> HandleWrite(proto::WriteRequest request,
                                                    RpcServer::Caller caller);
 
-  // Succeeds once this replica durably holds every row of request.version within its ranges.
+  // Succeeds once this replica durably holds every row of request.version within its ranges, and
+  // the commits of the attached ones.
   Task<Status> WaitUntilRowsHeld(proto::ConfirmRowsRequest request);
 
  private:

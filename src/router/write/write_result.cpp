@@ -12,12 +12,12 @@ constexpr Duration kIdempotencyWindow = 75s;
 
 // Whether the duplicates of response may be rows that an earlier attempt has inserted.
 bool MayHaveLostReceipt(const proto::WriteResponse& response, const AttemptHistory& history) {
-  if (response.earlier_inserted_count() > 0) return false;
   Duration attempt_age = history.age;
   if (history.has_request_digest) {
-    // That call may have divided the batch among other shards, so inserted rows prove nothing.
+    // That call may have divided the batch among other shards, so neither inserted rows nor a
+    // receipt prove anything about the other rows.
     attempt_age += kIdempotencyWindow;
-  } else if (response.inserted_count() > 0 ||
+  } else if (response.inserted_count() > 0 || response.earlier_inserted_count() > 0 ||
              !(history.has_unknown_outcome || response.was_repeated())) {
     return false;
   }
@@ -73,15 +73,14 @@ void WriteResult::AddResult(const WriteResult& other) {
 
 void WriteResult::ApplyPredecessorReceipt(const StatusOr<proto::WriteResponse>& receipt,
                                           const AttemptHistory& history) {
-  if (!receipt.ok() || MayHaveLostReceipt(*receipt, history)) {
-    uncertain_count = duplicate_count;
-  } else if (receipt->earlier_inserted_count() > 0) {
+  if (receipt.ok() && receipt->earlier_inserted_count() > 0) {
     inserted_count = std::min(receipt->earlier_inserted_count(), duplicate_count);
     duplicate_count -= inserted_count;
     // An erasure may have followed that attempt. erased_count is a part of duplicate_count.
     erased_count = std::min(erased_count, duplicate_count);
     uncertain_count = 0;
   }
+  if (!receipt.ok() || MayHaveLostReceipt(*receipt, history)) uncertain_count = duplicate_count;
 }
 
 WriteResult MakeUnsavedResult(size_t row_count, const Status& error) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "manifest/log_record.h"
 #include "manifest/proto_conversion.h"
 #include "replica/write/write_receipts.h"
 #include "simulation/recovery_tests/operation_fixture.h"
@@ -162,6 +163,65 @@ TEST_P(RepeatedWriteCountTest, ReinsertedPartOfAnAttemptEndsTheHistory) {
   const proto::WriteResponse response = WriteRow(1, 1);
   EXPECT_EQ(response.duplicate_count(), 1);
   EXPECT_LT(response.receipt_history_us() * 1us, world_.GetElapsedTime() - write_time);
+}
+
+TEST_P(RepeatedWriteCountTest, RepetitionWaitsForTheOnlyReplicaWithItsReceipt) {
+  ASSERT_EQ(WriteRow(1, 1).inserted_count(), 1);
+  const std::vector<Server*> replicas = ListReplicas(0);
+  for (Server* replica : {replicas[0], replicas[1]}) {
+    StopServer(*replica);
+    StartServer(*replica);
+    WaitUntilReady();
+  }
+  for (uint64_t number = 2; &FindWriter() != replicas[0] || number == 2; ++number) {
+    ASSERT_LT(number, 100);
+    WriteRow(number, number);
+    RunFor(1s);
+  }
+  replicas[2]->process.Pause();
+  world_.ScheduleAfter(30ms, [&] { replicas[2]->process.Resume(); });
+  EXPECT_EQ(WriteRow(1, 1).inserted_count(), 1);
+  RunFor(50ms);
+}
+
+// The writer misses the reply to its commit, and then finds neither its part nor space.
+TEST_P(RepeatedWriteCountTest, RefusalOfARequeuedWriteHasAnUnknownOutcome) {
+  WriteRow(0, 1);
+  Server& writer = FindWriter();
+  std::vector<Server*> peers = ListReplicas(0);
+  std::erase(peers, &writer);
+  const auto set_links_cut = [&](bool is_cut) {
+    for (Server& server : cluster_.GetServers()) {
+      if (&server == &writer) continue;
+      SimulatedNetwork::SetLinkCut(server.process.GetNetworkHost(), writer.process.GetNetworkHost(),
+                                   is_cut);
+    }
+  };
+  bool has_committed = false;
+  log_store_.SetObserver([&](const LogAppend& append) {
+    for (const auto record = DecodeRecord(append.record); const auto& effect : record->shards()) {
+      has_committed |= effect.edit().has_head();
+    }
+  });
+  std::optional<std::optional<WriteResult>> result;
+  TaskScope write;
+  write.Spawn(World::StoreResult(WriteRows(writer, 2), result));
+  ASSERT_TRUE(world_.RunUntil([&] { return has_committed; }));
+  log_store_.SetObserver(nullptr);
+  set_links_cut(true);
+  writer.process.Pause();
+  while (!world_.RunTask(WriteEvents(*peers[0]))) RunFor(100ms);
+  RunFor(5s);  // A merge replaces the part.
+  for (Server* peer : peers) peer->process.GetDisk().GetOptions().capacity_bytes = 1;
+  RunFor(2s);
+  for (Server* coordinator : cluster_.GetCoordinators()) {
+    coordinator->process.GetNetworkHost().ResetConnections();
+  }
+  set_links_cut(false);
+  writer.process.ResumeWithStoppedClock();  // So that the write does not time out.
+  ASSERT_TRUE(world_.RunUntil([&] { return result.has_value(); }));
+  EXPECT_FALSE(result->value().was_refused) << "a stored batch is refused";
+  spdlog::info("result: {}", result->value().error);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RepeatedWriteCountTest, testing::Range<uint64_t>(1, 5));

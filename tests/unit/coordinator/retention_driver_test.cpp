@@ -4,6 +4,7 @@
 #include <set>
 
 #include "coordinator_client/retention_checks.h"
+#include "event/erasure.h"
 #include "manifest/retention.h"
 #include "unit/coordinator/coordinator_fixture.h"
 
@@ -285,6 +286,28 @@ TEST_F(RetentionDriverTest, DryRunDoesNotCountExpiredEventsAsCertain) {
   const proto::RetentionPlan plan = SetDuration(60h, true, /*is_dry_run=*/true).plan();
   EXPECT_EQ(plan.min_expired_row_count(), 0);
   EXPECT_EQ(plan.max_expired_row_count(), 10);
+}
+
+TEST_F(RetentionDriverTest, ErasuresMayCoverEveryRowThatWouldExpire) {
+  InsertPart(80h, 70h);
+  EXPECT_EQ(SetDuration(60h, true, /*is_dry_run=*/true).plan().min_expired_row_count(), 10);
+  proto::CommitRequest request = MakeInsert(shards_[0]);
+  ToProto(TimeRange{kErasureTime, kErasureTime}, request.mutable_added(0)->mutable_time_range());
+  shards_[0].ApplyUpdate(CallAny(kCommitMethod, request).value().update());
+  const proto::RetentionPlan plan = SetDuration(60h, true, /*is_dry_run=*/true).plan();
+  EXPECT_EQ(plan.min_expired_row_count(), 0);
+  EXPECT_EQ(plan.max_expired_row_count(), 10);
+}
+
+TEST_F(RetentionDriverTest, ExpiryOfAPendingPartNeedsConfirmation) {
+  InsertPart(80h, 70h);
+  proto::AcceptLossRequest request;
+  request.set_shard_id(1);
+  ToProto(shards_[0].manifest.GetHead(), request.add_parts());
+  ASSERT_EQ(CallAny(kAcceptLossMethod, request).status(), OkStatus());
+  const proto::UpdateRetentionResponse response = SetDuration(60h, /*is_confirmed=*/false);
+  EXPECT_FALSE(response.is_applied());
+  EXPECT_EQ(response.plan().max_expired_row_count(), 10);
 }
 
 TEST(RetentionChecksTest, CutoffDoesNotRiseDuringARecovery) {

@@ -20,5 +20,23 @@ TEST(WriteResultTest, ErasedRowsThatAPredecessorInsertedCountOnlyAsInserted) {
   EXPECT_EQ(result.erased_count, 1);
 }
 
+// The receipt may be that of a piece with fewer rows, or of a later attempt.
+TEST(WriteResultTest, ReceiptOfAKeyProvesNothingAboutTheRemainingDuplicates) {
+  proto::WriteResponse response;
+  response.set_inserted_count(2);
+  response.set_earlier_inserted_count(2);
+  response.set_duplicate_count(3);
+  const auto count_uncertain = [&](Duration receipt_history, bool has_request_digest) {
+    response.set_receipt_history_us(receipt_history / 1us);
+    WriteResult result;
+    result.AddResponse(response,
+                       {.has_unknown_outcome = true, .has_request_digest = has_request_digest});
+    return result.uncertain_count;
+  };
+  EXPECT_EQ(count_uncertain(5s, true), 3);
+  EXPECT_EQ(count_uncertain(90s, true), 0);
+  EXPECT_EQ(count_uncertain(0s, false), 0);
+}
+
 }  // namespace
 }  // namespace waybill
