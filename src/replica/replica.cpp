@@ -110,8 +110,10 @@ Task<Status> Replica::WaitUntilFresh(const proto::ReadOptions& options) {
   const proto::Consistency consistency = options.consistency();
   const LogIndex token_index = options.token_index();
   const proto::StrongFallback fallback = options.strong_fallback();
+  const TimePoint clock_stop_time = session_.FindLastClockStop();
   // On a coarse clock, a request with the current timestamp may have been sent before this read.
   const TimePoint arrival_time = context_.GetTime() + 1ns;
+  const TimePoint min_fresh_time = std::max(arrival_time - kMaxStaleness, clock_stop_time);
   const TimePoint deadline = arrival_time + kFreshnessTimeout;
   while (true) {
     CO_RETURN_IF_ERROR(state_.CheckServing());
@@ -132,10 +134,10 @@ Task<Status> Replica::WaitUntilFresh(const proto::ReadOptions& options) {
     const bool has_fallback = (fallback != proto::STRONG_FALLBACK_NONE && is_agreed) ||
                               (fallback == proto::STRONG_FALLBACK_TOKEN &&
                                (!session_.GetLastError().ok() || now >= deadline));
-    const bool is_fresh = consistency == proto::CONSISTENCY_STRONG
-                              ? is_current || has_fallback
-                              : consistency == proto::CONSISTENCY_STALE ||
-                                    state_.GetFreshTime() >= arrival_time - kMaxStaleness;
+    const bool is_fresh =
+        consistency == proto::CONSISTENCY_STRONG
+            ? is_current || has_fallback
+            : consistency == proto::CONSISTENCY_STALE || state_.GetFreshTime() >= min_fresh_time;
     const bool needs_confirmation =
         consistency != proto::CONSISTENCY_STALE && state_.IsUnconfirmed();
     const bool needs_time = options.horizon_us() != 0 &&

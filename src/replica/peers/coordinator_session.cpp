@@ -55,6 +55,7 @@ std::vector<ShardState*> CoordinatorSession::ListSyncableShards() const {
 Task<> CoordinatorSession::RunPeriodicSyncs() {
   while (true) {
     const TimePoint next_time = context_.runtime.clock.GetNextTick(kSyncInterval);
+    FindLastClockStop();
     co_await SyncShards(proto::SYNC_MODE_PERIODIC, 0);
     if (last_error_.ok()) co_await SleepUntil(context_.runtime.clock, next_time);
   }

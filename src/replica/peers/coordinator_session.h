@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "coordinator_client/relay_calls.h"
+#include "replica/peers/clock_stop_detector.h"
 #include "replica/state/shard_state.h"
 
 namespace waybill {
@@ -63,6 +64,7 @@ class CoordinatorSession {
   const Status& GetLastError() const { return last_error_; }
   // The topology reflects every record that was appended before this time.
   TimePoint GetCurrentTime() const { return current_time_; }
+  TimePoint FindLastClockStop() { return clock_stops_.FindLastStop(); }
   void FillDiskReport(proto::DiskReport* report) const;
 
  private:
@@ -86,6 +88,7 @@ class CoordinatorSession {
   CoordinatorClient& client_;
   Callbacks callbacks_;
 
+  ClockStopDetector clock_stops_{context_.runtime.clock};
   TimePoint requested_time_ = TimePoint::min();
   TimePoint current_time_ = TimePoint::min();
   LogIndex requested_index_ = 0;
