@@ -63,7 +63,8 @@ peer simply died.
 | **Require that every coordinator has run since before the loss** | Chosen. One of them appended the addition, and their topologies enter the survey. |
 
 What remains needs a coordinator that was itself added while all the known ones and both replicas were cut off, and
-that is absent too.
+that is absent too. The answering processes then saw only an outage of etcd and of one peer, as after an ordinary loss, so
+the only further rule is the rejected one.
 
 ## Counting salvaged events
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "part/part.h"
+#include "storage/decided_entries.h"
 #include "storage/file_operations.h"
 #include "storage/layout.h"
 #include "storage/quarantine_contents.h"
@@ -113,7 +114,7 @@ std::map<PartId, IntactCopy> CopyScanner::FindIntactCopies(std::span<const PartI
 }
 
 std::map<PartId, std::optional<PartInfo>> CopyScanner::DescribeParts(
-    PartFilter is_selected, uint64_t quarantine_epoch) const {
+    PartFilter is_selected, uint64_t quarantine_epoch, bool should_skip_decided) const {
   std::map<PartId, std::optional<PartInfo>> parts;
   const auto describe_file = [&](PartId id, const std::string& path) {
     const StatusOr<PartDescription> description = Part::DescribeFile(file_system_, path);
@@ -133,6 +134,7 @@ std::map<PartId, std::optional<PartInfo>> CopyScanner::DescribeParts(
   });
   for (const QuarantineEntry& entry : ListQuarantineEntries()) {
     const PartId id = entry.record.part_id;
+    if (should_skip_decided && IsDecidedEntry(entry)) continue;
     if (entry.record.cause.reason == QuarantineReason::kUnknown &&
         GetEpoch(id.incarnation) >= quarantine_epoch && is_selected(id)) {
       describe_file(id, entry.path);

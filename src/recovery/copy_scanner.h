@@ -37,9 +37,11 @@ class CopyScanner {
   // Reads the copies of each of parts until one passes its checksums.
   std::map<PartId, IntactCopy> FindIntactCopies(std::span<const PartInfo> parts) const;
   // The selected parts, without a description if that of each copy is damaged. Of the quarantine,
-  // it reads only the entries from quarantine_epoch on whose commit has an unknown outcome.
+  // it reads only the entries from quarantine_epoch on whose commit has an unknown outcome, and
+  // with should_skip_decided none that IsDecidedEntry.
   std::map<PartId, std::optional<PartInfo>> DescribeParts(PartFilter is_selected,
-                                                          uint64_t quarantine_epoch) const;
+                                                          uint64_t quarantine_epoch,
+                                                          bool should_skip_decided = false) const;
 
  private:
   using RecordVisitor = absl::FunctionRef<void(PartId, std::string_view payload)>;

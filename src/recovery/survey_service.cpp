@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/bytes.h"
+#include "manifest/cluster_state.h"
 #include "manifest/retention.h"
 #include "storage/damaged_segments.h"
 #include "storage/layout.h"
@@ -184,10 +185,14 @@ Task<> SurveyService::AddUnlistedParts(HashRange range, proto::SurveyReplicaResp
     for (const auto& [id, entry] : journal.manifest.GetEntries()) journaled_ids.insert(id);
     journaled_ids.insert(journal.retired_parts.begin(), journal.retired_parts.end());
   }
+  const proto::Topology& topology = keeper_.GetStored().topology();
   // An earlier recovery has accounted for the quarantine entries of earlier epochs.
   auto describe_parts = [scanner = MakeScanner(), journaled_ids = std::move(journaled_ids),
-                         epoch = GetEpoch(keeper_.GetStored().topology().version())] {
-    return scanner.DescribeParts([&](PartId id) { return !journaled_ids.contains(id); }, epoch);
+                         epoch = GetEpoch(topology.version()),
+                         should_skip_decided =
+                             kUndecidedPartsFeature.IsEnabledIn(topology.cluster_version())] {
+    return scanner.DescribeParts([&](PartId id) { return !journaled_ids.contains(id); }, epoch,
+                                 should_skip_decided);
   };
   const auto parts =
       co_await RunOnWorker(runtime_.workers, Lane::kBackground, std::move(describe_parts));

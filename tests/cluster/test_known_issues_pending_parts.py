@@ -9,7 +9,11 @@ from harness.health import get_problems
 from harness.interrupted_recovery import interrupt_recovery
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.single_shard import NODE_NAMES, merge_insert_parts, save_merged_part
-from harness.unmerged_parts import FIRST_RECORD_OFFSET, save_unmerged_part
+from harness.unmerged_parts import (
+    FIRST_RECORD_OFFSET,
+    post_uncommitted_events,
+    save_unmerged_part,
+)
 from harness.waiting import wait_until
 
 SERVICE_TIMEOUT_FLAG = "--timeout=15"
@@ -20,12 +24,6 @@ def truncate_segments(cluster, *node_names):
     for name in node_names:
         for path in disk_faults.list_segment_files(cluster.get_data_directory(name)):
             os.truncate(path, FIRST_RECORD_OFFSET)
-
-
-def post_uncommitted_events(cluster, api, events):
-    """Leave events in the segments of the running nodes, and kill every node."""
-    assert api.post_events(events).status_code == 503
-    cluster.kill_processes(*cluster.get_pids().keys() & NODE_NAMES)
 
 
 def destroy_pending_copies(cluster, holder_name, absent_name):
@@ -105,29 +103,3 @@ def test_undecided_row_beside_a_lost_part_blocks_no_other_day(new_cluster):
         cluster.run_command(
             "export", "--from", later_time, "--consistency=strong", SERVICE_TIMEOUT_FLAG
         )
-
-
-@mark_known_issue("recover takes each damaged insert part of the quarantine for a recent write")
-def test_recover_ignores_an_old_damaged_quarantine_entry_beside_an_absent_node(new_cluster):
-    cluster = new_cluster
-    cluster.bring_up("--shards", 1)
-    save_merged_part(cluster)
-    writer_name = cluster.get_status()["shards"][0]["writer"]
-    peer_names = [name for name in NODE_NAMES if name != writer_name]
-    api = cluster.get_api(writer_name)
-    with cluster.pause_processes(*peer_names):
-        post_uncommitted_events(cluster, api, make_batch(100))
-    cluster.start_processes(*peer_names)
-    cluster.get_api(peer_names[0]).save_events(make_batch(1))
-    cluster.start_processes(writer_name)
-    data_directory = cluster.get_data_directory(writer_name)
-    [path] = wait_until(lambda: list(data_directory.glob("quarantine/*.data")), "the entry")
-    cluster.wait_until_healthy()
-    disk_faults.flip_bit(path, path.stat().st_size // 2)
-    cluster.kill_processes(peer_names[0])
-    erase_etcd(cluster)
-    flags = "--allow-absent", "--grace=1", SERVICE_TIMEOUT_FLAG
-    result = cluster.run_command("recover", *flags, expected_exit_code=None)
-    assert result.returncode == 0 or "that no journal lists" in result.stderr, result.stderr
-    with expect_known_issue():
-        assert result.returncode == 0, result.stderr

@@ -8,8 +8,12 @@ from harness.events import assert_stored_once, make_batch
 from harness.health import get_problems
 from harness.interrupted_recovery import interrupt_recovery
 from harness.operations import add_node, run_operation
-from harness.single_shard import NODE_NAMES, list_entries
-from harness.unmerged_parts import FIRST_RECORD_OFFSET, save_unmerged_part
+from harness.single_shard import NODE_NAMES, list_entries, save_merged_part
+from harness.unmerged_parts import (
+    FIRST_RECORD_OFFSET,
+    post_uncommitted_events,
+    save_unmerged_part,
+)
 from harness.waiting import wait_until
 from test_damaged_record_header import SECTOR_BYTES
 
@@ -109,3 +113,24 @@ def test_recover_notices_an_absent_holder_that_no_answering_node_knows(new_clust
     result = cluster.run_command("recover", "--grace=1", "--timeout=10", expected_exit_code=None)
     if result.returncode == 0:
         assert cluster.get_api("node-1").count_events() == len(events)
+
+
+def test_recover_ignores_an_old_damaged_quarantine_entry_beside_an_absent_node(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    save_merged_part(cluster)
+    writer_name = cluster.get_status()["shards"][0]["writer"]
+    peer_names = [name for name in NODE_NAMES if name != writer_name]
+    api = cluster.get_api(writer_name)
+    with cluster.pause_processes(*peer_names):
+        post_uncommitted_events(cluster, api, make_batch(100))
+    cluster.start_processes(*peer_names)
+    cluster.get_api(peer_names[0]).save_events(make_batch(1))
+    cluster.start_processes(writer_name)
+    data_directory = cluster.get_data_directory(writer_name)
+    [path] = wait_until(lambda: list(data_directory.glob("quarantine/*.data")), "the entry")
+    cluster.wait_until_healthy()
+    disk_faults.flip_bit(path, path.stat().st_size // 2)
+    cluster.kill_processes(peer_names[0])
+    erase_etcd(cluster)
+    cluster.run_command("recover", "--allow-absent", "--grace=1")

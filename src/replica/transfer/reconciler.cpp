@@ -6,6 +6,7 @@
 #include "common/log.h"
 #include "replica/transfer/reconciliation_plan.h"
 #include "runtime/backoff.h"
+#include "storage/decided_entries.h"
 
 namespace waybill {
 namespace {
@@ -68,8 +69,8 @@ FetchPlan Reconciler::Reconcile() {
   DeleteRetiredParts(plan.parts_to_delete);
   for (const auto& [id, reason] : plan.parts_to_quarantine) {
     state_.QuarantinePart(id, reason,
-                          fmt::format("not in manifest version {:#x}, and can no longer commit",
-                                      state_.GetVersion()));
+                          fmt::format("not in manifest version {:#x}, {}", state_.GetVersion(),
+                                      kDecidedDetailSuffix));
   }
   if (plan.is_caught_up && !state_.IsCaughtUp()) state_.MarkCaughtUp();
   if (state_.IsCaughtUp()) CheckForOverdueParts();

@@ -29,3 +29,9 @@ def save_unmerged_part(cluster, node_names=NODE_NAMES):
 
     wait_until(try_save_part, "a stop before the merge")
     return events
+
+
+def post_uncommitted_events(cluster, api, events):
+    """Leave events in the segments of the running nodes, and kill every node."""
+    assert api.post_events(events).status_code == 503
+    cluster.kill_processes(*cluster.get_pids().keys() & NODE_NAMES)
