@@ -5,5 +5,5 @@
   so no replica lacked a listed part, and each voted as a holder. The event depended on the salvage.
 - **Fix:** A replica whose shard has accepted a loss since the duplicate check does not vote, and the gateway repeats the write. The writer
   also compares its first check, because a repeated one does not examine the earlier duplicates again. The loss's version is
-  the feed's start version, so the fix takes effect at finalize.
+  the feed's start version, so `accept-loss` [is refused before finalize](accept-loss-before-finalize.md).
 - **Test:** That seed, and the mutation `no_loss_check`, which it must detect. Only that seed has shown the bug.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "manifest/pending_parts.h"
 #include "manifest/record_builder.h"
 
 namespace waybill {
@@ -38,6 +37,7 @@ bool MayHoldLostRows(std::span<const ManifestEntry> losses, const ManifestEntry&
 Decision<std::vector<PartId>> RecordBuilder::AddAcceptedLoss(
     const proto::AcceptLossRequest& request) {
   const Topology& topology = *state_.GetTopology();
+  RETURN_IF_ERROR(topology.CheckFeature(kAcceptLossFeature));
   if (size_t(request.parts_size()) > kMaxAcceptedPartCount) {
     return MakeError(StatusCode::kInvalidArgument, "the request has {} parts, expected at most {}",
                      request.parts_size(), kMaxAcceptedPartCount);
@@ -68,11 +68,8 @@ Decision<std::vector<PartId>> RecordBuilder::AddAcceptedLoss(
   AddEffects(shard_id, manifest, removal);
   proto::ShardEdit& edit = *edits_.at(shard_id);
   for (const ManifestEntry& loss : losses) ToProto(loss, edit.add_losses());
-  if (topology.HasFeature(kPendingPartsFeature)) {
-    for (const ManifestEntry& entry : removal.inputs) ToProto(entry, edit.add_pending_parts());
-    // The feed starts with the same cluster version, so no cursor precedes an earlier loss.
-    edit.set_resets_feed(true);
-  }
+  for (const ManifestEntry& entry : removal.inputs) ToProto(entry, edit.add_pending_parts());
+  edit.set_resets_feed(true);
   return removed_ids;
 }
 

@@ -7,9 +7,13 @@
 #include <string_view>
 #include <vector>
 
+#include "common/version.h"
 #include "manifest/manifest.h"
 
 namespace waybill {
+
+// Without pending parts, reads, backups and resends would not wait for the salvage.
+inline constexpr Feature kAcceptLossFeature{"accepting the loss of a part", 4};
 
 inline constexpr size_t kMaxAcceptedPartCount = 1000;  // Of one request.
 // Bounds the header of a manifest.

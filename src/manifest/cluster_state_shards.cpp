@@ -143,8 +143,7 @@ Status ClusterState::FillUpdate(const proto::ShardCursor& cursor,
 }
 
 bool ClusterState::MayLackUndecidedParts(ShardId shard_id) const {
-  return std::ranges::binary_search(unconfirmed_shard_ids_, shard_id) &&
-         topology_->HasFeature(kUndecidedPartsFeature);
+  return std::ranges::binary_search(unconfirmed_shard_ids_, shard_id);
 }
 
 size_t ClusterState::GetUpdateSize(const proto::ShardCursor& cursor) const {

@@ -43,12 +43,12 @@ def test_finalize_orders_a_tie_that_was_resent_before_its_part_returned(new_clus
 def test_salvage_that_must_move_a_tie_asks_for_the_finalize(new_cluster, tmp_path):
     cluster = new_cluster
     start_previous_release(cluster, "--shards", 1)
-    replace_binary(cluster)
     save_merged_events(cluster, BATCHES[0] + BATCHES[1])
     cluster.run_command("verify")
     data_directory = cluster.get_data_directory("node-1")
     copy_directory(data_directory / "parts", tmp_path / "parts")
     accept_loss_of_all_parts(cluster)
+    replace_binary(cluster)
     cluster.get_api().save_events(BATCHES[0])
     cluster.run_command("local", "stop", "node-1")
     shutil.copytree(tmp_path / "parts", data_directory / "parts", dirs_exist_ok=True)

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "manifest/upgrade_rules.h"
+
 namespace waybill {
 namespace {
 
@@ -67,9 +69,10 @@ void LogConfirmation::AddWitness(const Topology& topology, const proto::SyncRequ
     if (FindAssignment(shard, node_id) == nullptr) continue;
     round.checked_node_ids.insert(node_id);
     round.is_checked |= ContainsAllButOneReplica(round.checked_node_ids, shard);
-    round.is_confirmed |= topology.HasFeature(kUndecidedPartsFeature)
-                              ? ContainsAllButOneReplica(round.decided_node_ids, shard)
-                              : round.is_checked;
+    if (IsOutdated(*topology.FindProcess(node_id), kUndecidedPartsFeature.first_version)) {
+      round.decided_node_ids.insert(node_id);
+    }
+    round.is_confirmed |= ContainsAllButOneReplica(round.decided_node_ids, shard);
   }
 }
 

@@ -13,7 +13,7 @@ namespace waybill {
 //
 // 1. They check the log against their own positions. Only then do they get updates.
 // 2. They insert the rows of their undecided parts again, because a holder may not know that a part
-//    has committed. Only then do they serve. Cluster version 3 lacks this step.
+//    has committed. Only then do they serve. A node of release 3 skips this step.
 //
 // Each record lists the unconfirmed shards, for the replicas and the other coordinators.
 class LogConfirmation {

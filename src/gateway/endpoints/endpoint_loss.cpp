@@ -8,6 +8,7 @@
 #include "event/json_text.h"
 #include "event/timestamp.h"
 #include "gateway/read_request.h"
+#include "gateway/salvage_counts.h"
 #include "gateway/shard_lookup.h"
 #include "manifest/accepted_loss.h"
 
@@ -150,8 +151,7 @@ Task<StatusOr<bool>> SalvageCopies(Router& router, const Topology& topology,
     if (node.role() != proto::ROLE_NODE || node.rpc_address().empty()) continue;
     replies.emplace_back(&node, router.CallNode(kSalvageLossMethod, node, request, kCallTimeout));
   }
-  uint64_t inserted_count = 0;
-  uint64_t unconfirmed_count = 0;
+  SalvageCounts counts;
   std::map<PartId, uint64_t> readable_counts;  // Of the best copy of each pending part.
   bool is_finished = true;
   bool has_retryable_error = false;
@@ -164,8 +164,8 @@ Task<StatusOr<bool>> SalvageCopies(Router& router, const Topology& topology,
     }
     std::string error(GetMessage(status));
     if (progress.ok()) {
-      inserted_count += progress->inserted_count();
-      unconfirmed_count += progress->unconfirmed_count();
+      counts.inserted_count += progress->inserted_count();
+      counts.unconfirmed_count += progress->unconfirmed_count();
       is_finished &= progress->is_finished();
       has_retryable_error |= is_replica && progress->is_error_retryable();
       error = progress->error();
@@ -177,11 +177,9 @@ Task<StatusOr<bool>> SalvageCopies(Router& router, const Topology& topology,
     }
     if (!error.empty()) document["failures"].push_back(fmt::format("{}: {}", node->name(), error));
   }
-  // An interrupted command, or a repeated write, has inserted rows that now count as duplicates.
-  uint64_t readable_count = 0;
-  for (const auto& [id, count] : readable_counts) readable_count += count;
-  document["salvaged_events"] = std::max(inserted_count, readable_count + unconfirmed_count);
-  document["unconfirmed_events"] = unconfirmed_count;
+  for (const auto& [id, count] : readable_counts) counts.readable_count += count;
+  document["salvaged_events"] = counts.CountSalvagedRows();
+  document["unconfirmed_events"] = counts.CountUnconfirmedRows();
   document["finished"] = is_finished;
   co_return is_finished && !has_retryable_error;
 }
@@ -288,6 +286,8 @@ EndpointResult AcceptLoss(EndpointCall& call) {
     }
   }
   if (is_dry_run) co_return MakeJsonResponse(document);
+  // A coordinator of an older release would accept it.
+  if (!lost.live.empty()) CO_RETURN_IF_ERROR(topology->CheckFeature(kAcceptLossFeature));
   if (!is_confirmed) {
     co_return MakeErrorResponse(
         409, R"(nothing was changed; to remove these parts for good, add "confirm": true)",

@@ -3,8 +3,6 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
-#include "manifest/pending_parts.h"
-#include "part/row_order.h"
 #include "simulation/cluster/phases.h"
 #include "storage/layout.h"
 #include "unit/gateway/raw_http_client.h"
@@ -25,19 +23,6 @@ bool NamesDamagedEntry(SimulationRun& run, const nlohmann::json& failure) {
              (node->process.GetDisk().HasUnreadableByte(path) || !DecodePartRows(entry.bytes));
     });
   });
-}
-
-// In version 3, a salvage inserts its rows but cannot lower the order version of a stored one.
-bool NamesMissingFinalize(SimulationRun& run, Server& gateway, const nlohmann::json& failure) {
-  if (failure.get_ref<const std::string&>().find("run `waybill upgrade finalize`") ==
-      std::string::npos) {
-    return false;
-  }
-  const auto status =
-      run.world.RunTask(SimulatedCluster::CallNode<StatusOr<proto::ClusterStatusResponse>>(
-          gateway, [](NodeProgram& program) { return program.GetClusterStatus(); }));
-  return status && status->ok() &&
-         !kOrderStampFeature.IsEnabledIn((*status)->topology().cluster_version());
 }
 
 class LossClient {
@@ -72,7 +57,7 @@ class LossClient {
       if (!report.is_null() && report.at("finished") == true) {
         run_.CheckDisks();
         const auto is_expected = [this](const auto& failure) {
-          return NamesDamagedEntry(run_, failure) || NamesMissingFinalize(run_, gateway_, failure);
+          return NamesDamagedEntry(run_, failure);
         };
         if (std::ranges::all_of(report.at("failures"), is_expected)) return;
         job_id = DrawJobId();
@@ -102,12 +87,6 @@ void RestartServer(SimulationRun& run, Server& server) {
 // Between the removal of part and its salvage, no export may succeed without its events.
 Task<Status> ExportBeforeSalvage(SimulationRun& run, const ShardModel& shard,
                                  const CommittedPart& part, Server& gateway) {
-  const auto status = co_await SimulatedCluster::CallNode<StatusOr<proto::ClusterStatusResponse>>(
-      gateway, [](NodeProgram& program) { return program.GetClusterStatus(); });
-  if (!status || !status->ok()) co_return absl::UnavailableError("the status request failed");
-  if (!kPendingPartsFeature.IsEnabledIn((*status)->topology().cluster_version())) {
-    co_return OkStatus();
-  }
   proto::ReadOptions options;
   options.set_consistency(proto::CONSISTENCY_STRONG);
   if (!co_await run.workload.ExportEvents(&gateway, options)) {
@@ -123,6 +102,19 @@ Task<Status> ExportBeforeSalvage(SimulationRun& run, const ShardModel& shard,
 }
 
 }  // namespace
+
+void CheckLossIsRefused(SimulationRun& run, const ShardModel& shard, const CommittedPart& part) {
+  const PartId id = part.entry.part.id;
+  Server& gateway = *run.random.DrawElement(run.cluster.GetNodes());
+  gateway.has_http_server = true;
+  RestartServer(run, gateway);
+  run.WaitUntilReady();
+  if (gateway.runs_previous_release) return;
+  LossClient client(run, gateway, shard.id);
+  client.SendRequest(id, client.DrawJobId());
+  if (shard.live_parts.contains(id)) return;
+  run.verdict.ReportSafetyViolation("accepted loss", "part {} was removed before the finalize", id);
+}
 
 void CheckAcceptedLoss(SimulationRun& run, const ShardModel& shard, const CommittedPart& part) {
   const PartId id = part.entry.part.id;

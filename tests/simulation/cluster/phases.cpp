@@ -184,8 +184,13 @@ void CheckUnavailablePart(SimulationRun& run) {
   run.RequireSuccess("unavailable part", [&] { return WriteAroundPart(run, *part); });
   run.RunFor(run.random.DrawDuration(kLoadDuration));
   if (run.random.DrawBool(0.5)) {
-    CheckAcceptedLoss(run, shard, *part);
-    return run.StopClients();
+    // Both start with cluster version 4.
+    if (run.manifest_checker.HasOrderStamps()) {
+      CheckAcceptedLoss(run, shard, *part);
+      return run.StopClients();
+    }
+    CheckLossIsRefused(run, shard, *part);
+    if (run.HasFailed()) return;
   }
 
   Server& node = *run.random.DrawElement(shard.replicas).node;

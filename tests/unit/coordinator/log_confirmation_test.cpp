@@ -71,17 +71,19 @@ TEST(LogConfirmationTest, OnlyDecisionsAfterTheLoadConfirmAShard) {
   EXPECT_FALSE(cluster.GetState().MayLackUndecidedParts(1));
 }
 
-TEST(LogConfirmationTest, InClusterVersion3TheCheckConfirmsAShard) {
+TEST(LogConfirmationTest, InClusterVersion3OnlyANodeOfRelease3SkipsTheSecondStep) {
   TestCluster cluster(MakeInitRequest(1, 3), 8, 3);
+  proto::RegisterRequest registration = cluster.MakeRegistration(MakeNodeName(1));
+  registration.mutable_process()->set_max_cluster_version(3);
+  ASSERT_EQ(cluster.SubmitRegistration(registration).status(), OkStatus());
   LogConfirmation confirmation;
   confirmation.FollowState(cluster.GetState());
   AppendRecord(cluster, confirmation);
   EXPECT_EQ(cluster.GetState().GetUnconfirmedShardIds(), std::vector<ShardId>{1});
-  EXPECT_FALSE(cluster.GetState().MayLackUndecidedParts(1));
-  for (const NodeId id : {1, 2}) {
-    EXPECT_FALSE(confirmation.IsConfirmed(1));
-    AddWitness(cluster, confirmation, id, 0);
-  }
+  EXPECT_TRUE(cluster.GetState().MayLackUndecidedParts(1));
+  for (const NodeId id : {1, 2, 3}) AddWitness(cluster, confirmation, id, 0);
+  EXPECT_FALSE(confirmation.IsConfirmed(1));
+  AddDecidedWitness(cluster, confirmation, 2);
   EXPECT_TRUE(confirmation.IsConfirmed(1));
 }
 

@@ -47,6 +47,14 @@ TEST(AcceptedLossTest, BoundedListCoversEveryLostPart) {
   }
 }
 
+TEST(AcceptedLossTest, IsRefusedInClusterVersion3) {
+  TestCluster cluster(MakeInitRequest(1, 3), 8, 3);
+  EXPECT_THAT(GetMessage(AcceptLoss(cluster, {cluster.InsertPart()}).status()),
+              testing::HasSubstr("waybill upgrade finalize"));
+  EXPECT_EQ(cluster.GetManifest().GetEntries().size(), 1);
+  EXPECT_THAT(cluster.GetManifest().GetPendingParts(), testing::IsEmpty());
+}
+
 TEST(AcceptedLossTest, IsRefusedAfterAChangeOfReplicas) {
   TestCluster cluster;
   EXPECT_TRUE(absl::IsUnavailable(AcceptLoss(cluster, {cluster.InsertPart()}, 7).status()));

@@ -52,12 +52,6 @@ TEST(PendingPartsTest, RequestOfAnotherEpochResolvesNothing) {
   EXPECT_THAT(cluster.GetManifest().GetPendingParts(), ElementsAre(Key(id)));
 }
 
-TEST(PendingPartsTest, ClusterVersion3RecordsNone) {
-  TestCluster cluster(MakeInitRequest(1, 3), 8, 3);
-  LosePart(cluster);
-  EXPECT_THAT(cluster.GetManifest().GetPendingParts(), IsEmpty());
-}
-
 TEST(PendingPartsTest, SplitAndShardMergeKeepEveryHash) {
   TestCluster cluster;
   const ManifestEntry lost = LosePart(cluster);
