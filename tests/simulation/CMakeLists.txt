@@ -115,7 +115,7 @@ waybill_add_scripted_mutation_test(no_attach_sync attach_test *UnmergedAttachTes
   "an attach is not durable")
 waybill_add_scripted_mutation_test(no_loss_check accepted_loss_test * "a lost event is acknowledged")
 waybill_add_scripted_mutation_test(no_sent_mark repeated_write_count_test *Requeued*
-  "a stored batch is refused")
+  "may be stored is refused")
 set(pattern "a read lacks an acknowledged event")
 waybill_add_scripted_mutation_test(no_undecided_part_wait undecided_parts_test
   *.OldLogAfterThePowerLossOfASite/* ${pattern})

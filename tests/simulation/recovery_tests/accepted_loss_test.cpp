@@ -19,7 +19,7 @@ class AcceptedLossTest : public OperationFixture {
     RunFor(3s);
   }
 
-  Task<StatusOr<proto::WriteResponse>> WriteRows(std::vector<std::string> shipment_ids) {
+  Task<StatusOr<proto::WriteResponse>> WriteRows(const std::vector<std::string>& shipment_ids) {
     proto::WriteRequest request;
     ToProto(HashRange(), request.mutable_hash_range());
     for (const std::string& id : shipment_ids) {

@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "manifest/log_record.h"
 #include "manifest/proto_conversion.h"
 #include "replica/write/write_receipts.h"
 #include "simulation/recovery_tests/operation_fixture.h"
@@ -184,44 +183,38 @@ TEST_P(RepeatedWriteCountTest, RepetitionWaitsForTheOnlyReplicaWithItsReceipt) {
   RunFor(50ms);
 }
 
-// The writer misses the reply to its commit, and then finds neither its part nor space.
+// The writer gets the same conflict if its part has committed and was merged since.
 TEST_P(RepeatedWriteCountTest, RefusalOfARequeuedWriteHasAnUnknownOutcome) {
+  RunFor(1s);
   WriteRow(0, 1);
   Server& writer = FindWriter();
   std::vector<Server*> peers = ListReplicas(0);
   std::erase(peers, &writer);
-  const auto set_links_cut = [&](bool is_cut) {
-    for (Server& server : cluster_.GetServers()) {
-      if (&server == &writer) continue;
-      SimulatedNetwork::SetLinkCut(server.process.GetNetworkHost(), writer.process.GetNetworkHost(),
-                                   is_cut);
+  const auto set_coordinator_links_cut = [&](bool is_cut) {
+    for (Server* coordinator : cluster_.GetCoordinators()) {
+      SimulatedNetwork::SetLinkCut(writer.process.GetNetworkHost(),
+                                   coordinator->process.GetNetworkHost(), is_cut);
     }
   };
-  bool has_committed = false;
-  log_store_.SetObserver([&](const LogAppend& append) {
-    for (const auto record = DecodeRecord(append.record); const auto& effect : record->shards()) {
-      has_committed |= effect.edit().has_head();
-    }
-  });
-  std::optional<std::optional<WriteResult>> result;
+  proto::WriteRequest request;
+  ToProto(HashRange(), request.mutable_hash_range());
+  AppendRow({.shipment_id = "W1", .time_us = kSimulatedEpochUs}, *request.mutable_rows());
+  RpcClient local_rpc(writer.process.GetRuntime());  // It is paused with the writer.
+  std::optional<StatusOr<proto::WriteResponse>> result;
   TaskScope write;
-  write.Spawn(World::StoreResult(WriteRows(writer, 2), result));
-  ASSERT_TRUE(world_.RunUntil([&] { return has_committed; }));
-  log_store_.SetObserver(nullptr);
-  set_links_cut(true);
+  set_coordinator_links_cut(true);
+  write.Spawn(World::StoreResult(local_rpc.Call(kWriteMethod, {writer.GetAddress()}, request, 10s),
+                                 result));
+  RunFor(50ms);
   writer.process.Pause();
   while (!world_.RunTask(WriteEvents(*peers[0]))) RunFor(100ms);
-  RunFor(5s);  // A merge replaces the part.
   for (Server* peer : peers) peer->process.GetDisk().GetOptions().capacity_bytes = 1;
-  RunFor(2s);
-  for (Server* coordinator : cluster_.GetCoordinators()) {
-    coordinator->process.GetNetworkHost().ResetConnections();
-  }
-  set_links_cut(false);
+  RunFor(1s);
+  set_coordinator_links_cut(false);
   writer.process.ResumeWithStoppedClock();  // So that the write does not time out.
   ASSERT_TRUE(world_.RunUntil([&] { return result.has_value(); }));
-  EXPECT_FALSE(result->value().was_refused) << "a stored batch is refused";
-  spdlog::info("result: {}", result->value().error);
+  EXPECT_NE(GetWriteOutcome(result->status()), WriteOutcome::kNotApplied)
+      << "a batch that may be stored is refused";
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RepeatedWriteCountTest, testing::Range<uint64_t>(1, 5));

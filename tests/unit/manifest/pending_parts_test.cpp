@@ -8,7 +8,6 @@ namespace waybill {
 namespace {
 
 using testing::ElementsAre;
-using testing::IsEmpty;
 using testing::Key;
 
 ManifestEntry LosePart(TestCluster& cluster) {
