@@ -8,8 +8,8 @@ Found by an independent model tester.
 - **Cause.** The checks recognized a record by the literal `shipment_id` and by Waybill's own spellings of a time, and a mapping
   gave them only two column names.
 - **Fix.** Every reader has a `RecordLayout`: the required columns, the time's columns, the time's test and the id's JSON keys.
-  Waybill's own events are one such layout. The mapper checks each part of a joined id. Rows on the header's line, and a byte
-  order mark before a later row, were unchecked under a mapping too.
+  Waybill's own events are one such layout. The mapper checks each part of a joined id. Rows on the header's line, a byte
+  order mark before a later row, and a value in an unnamed column were unchecked under a mapping too.
 - **Cost.** Mapped input that was stored wrongly is now refused. With a constant time only the cell count shows a joined row,
   so a cell with a line of that many delimiters is refused too.
 - **Test.** `DamagedInputTest` runs one list of cases through a node's parser, the command, and four kinds of mapping.

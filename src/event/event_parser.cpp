@@ -42,13 +42,6 @@ size_t FindFieldIndex(std::string_view key, size_t expected_index) {
   return index;
 }
 
-// A longer number is more likely an id that has lost its name.
-bool IsRowNumber(std::string_view cell) {
-  constexpr size_t kMaxDigitCount = 9;
-  return cell.size() <= kMaxDigitCount && (cell == "0" || !cell.starts_with('0')) &&
-         std::ranges::all_of(cell, absl::ascii_isdigit);
-}
-
 Status ReadDouble(const JsonValue& value, double& number) {
   if (const auto parsed = ParseJsonDouble(value.token)) {
     number = *parsed;
@@ -139,11 +132,8 @@ Status EventParser::ParseCells(const CsvHeader& header, std::span<const std::str
   for (const CsvColumn& column : header.columns) {
     const std::string_view cell = cells[column.cell_index];
     if (column.name.empty()) {
-      // pandas and R write the numbers of the rows there.
-      if (cell.empty() || (column.cell_index == 0 && IsRowNumber(cell))) continue;
-      return MakeError(StatusCode::kInvalidArgument,
-                       "column {} has the value {}, but no name in the CSV header",
-                       column.cell_index + 1, QuoteText(cell));
+      RETURN_IF_ERROR(CheckUnnamedCell(column, cell));
+      continue;
     }
     Status status = header.marker_index ? ReadMarkedCell(column, cell, literal_mask, mark)
                                         : ReadPlainCell(column, cell, mark);

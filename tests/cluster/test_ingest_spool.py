@@ -7,6 +7,7 @@ import json
 import os
 import pty
 import select
+import signal
 import socket
 import subprocess
 
@@ -190,3 +191,23 @@ def test_signal_saves_the_input_while_the_output_is_blocked(tmp_path):
             process.kill()
     [path] = tmp_path.iterdir()
     assert path.read_text().strip() == text.strip()
+
+
+def test_files_of_a_retraction_are_not_ingested(api, tmp_path):
+    events = make_timeline(4)
+    api.save_events(events[:2])
+    for stop_signal, part in (signal.SIGKILL, events[::2]), (signal.SIGTERM, events[1::2]):
+        with serve_responses(lambda _target, _body: UNAVAILABLE_RESPONSE) as url:
+            arguments = "retract", "-", "--unsent-dir", tmp_path, "--endpoint", url
+            with start_waybill(tmp_path / "retract", *arguments) as command:
+                write_input(command, encode_ndjson(part).encode())
+                wait_until(lambda: "retrying" in command.read_stderr(), "a retry")
+                command.process.send_signal(stop_signal)
+                command.process.wait()
+    paths = sorted(tmp_path.glob("waybill-*"))
+    assert len(paths) == 2
+    for path in paths:
+        result = run_waybill("ingest", path, "--endpoint", api.url, expected_exit_code=1)
+        assert "`waybill retract` was to remove" in result.stderr
+    run_waybill("retract", *paths, "--endpoint", api.url)
+    assert read_timeline(api, events) == []

@@ -15,7 +15,7 @@ namespace waybill {
 inline std::unique_ptr<InputSource> OpenDescriptorSource(
     const FileDescriptor& file, const std::string& spool_directory = GetTemporaryDirectory()) {
   const std::string path = fmt::format("/proc/self/fd/{}", file.Get());
-  return OpenInputSource(InspectInputFile(path).value(), spool_directory).value();
+  return OpenInputSource(InspectInputFile(path).value(), {spool_directory}).value();
 }
 
 inline FileDescriptor CreateMemoryFile(std::string_view contents) {

@@ -5,6 +5,7 @@
 #include "cli/client/batch_stream.h"
 #include "event/event_limits.h"
 #include "event/event_parser.h"
+#include "event/input/marked_csv.h"
 #include "event/input/record_reader.h"
 #include "event/input/spreadsheet_damage.h"
 #include "event/utf8.h"
@@ -39,10 +40,16 @@ StatusOr<PayloadNode> ConvertRow(const Mapping& mapping, const RecordReader& rea
       column != nullptr && IsStoredAsText(mapping, *column)) {
     return MakeByteOrderMarkError(*column);
   }
+  if (const std::optional<size_t> index = reader.GetCsvHeader().marker_index) {
+    RETURN_IF_ERROR(ParseMarkerCell(cells[*index]).status());
+  }
   PayloadNode row{.kind = Kind::kObject};
   for (const CsvColumn& column : reader.GetCsvHeader().columns) {
     const std::string_view cell = cells[column.cell_index];
-    if (column.name.empty()) continue;
+    if (column.name.empty()) {
+      RETURN_IF_ERROR(CheckUnnamedCell(column, cell));
+      continue;
+    }
     row.children.push_back({cell.empty() ? Kind::kNull : Kind::kString, column.name, cell});
   }
   return row;

@@ -56,7 +56,8 @@ void BatchReader::UpdateCheckpoint() {
       !source_->IsStream()) {
     return;
   }
-  std::optional<std::string> prefix = reader_.EncodeRestartPrefix(offset);
+  std::optional<std::string> prefix = reader_.EncodeRestartPrefix(
+      offset, verifier_.GetDecimalMarkScan().GetDecimalCommaRow(reader_.GetLine()));
   if (!prefix) return;
   checkpoint_ = Checkpoint{batch_index_, offset, *std::move(prefix)};
   last_checkpoint_offset_ = offset;
@@ -123,6 +124,7 @@ Status BatchReader::FillBatch(InputBatch& batch) {
         record_->text = reader_.GetRetainedText().substr(0, record_->size);
       }
     }
+    if (is_closed_) RepeatDecimalCommaRow(batch);
     AppendRecord(*record_, batch);
     record_.reset();
     UpdatePosition();
@@ -191,6 +193,16 @@ Status BatchReader::ValidateRecord(const Record& record) const {
     return absl::InvalidArgumentError("invalid JSON: the pipe has ended within this object");
   }
   return OkStatus();
+}
+
+void BatchReader::RepeatDecimalCommaRow(InputBatch& batch) {
+  const DecimalMarkScan& scan = verifier_.GetDecimalMarkScan();
+  const std::string_view row = scan.GetDecimalCommaRow(record_->position.line);
+  if (row.empty() || scan.CheckLine(record_->position.line).ok() ||
+      std::exchange(has_repeated_decimal_comma_, true)) {
+    return;
+  }
+  AppendRecord({.text = row.substr(0, row.size() - 1), .position = record_->position}, batch);
 }
 
 // Each record starts a line of the body.

@@ -52,7 +52,8 @@ class BatchReader final : public BatchStream {
   }
 
   // Disconnects the producer of a stream. These then give all that it has written, in this order:
-  // 1. ReadBatch, up to its end or error: the whole events, now whatever their decimal mark.
+  // 1. ReadBatch, up to its end or error: the whole events, now whatever their decimal mark. An
+  //    earlier row that makes them ambiguous is repeated before them.
   void CloseSource() override;
   // 2. The text from the first incomplete or unreadable record on, in chunks up to an empty one.
   StatusOr<std::string> TakeUnparsedText();
@@ -60,6 +61,10 @@ class BatchReader final : public BatchStream {
   StatusOr<std::string> TakeUnverifiedBytes() { return verifier_.TakeUnverifiedBytes(); }
   // The lines that the rows of a CSV input need before them. Otherwise it is empty.
   std::string FormatCsvHeader() const;
+  // An earlier row that they need too, or nothing.
+  std::string_view GetDecimalCommaRow() const {
+    return verifier_.GetDecimalMarkScan().GetDecimalCommaRow(GetNextLine());
+  }
   bool IsGzip() const { return verifier_.GetEncoding() == ContentEncoding::kGzip; }
 
  private:
@@ -84,6 +89,7 @@ class BatchReader final : public BatchStream {
   StatusOr<bool> VerifyRecord(const Record& record, Deadline deadline);
   // The error rejects only this record, and does not end the input.
   Status ValidateRecord(const Record& record) const;
+  void RepeatDecimalCommaRow(InputBatch& batch);
   void AppendRecord(const Record& record, InputBatch& batch);
   bool IsBatchFull(const InputBatch& batch) const;
   Status AddNextLine(const Status& error) const;
@@ -107,6 +113,7 @@ class BatchReader final : public BatchStream {
   bool has_malformed_record_ = false;
   bool is_at_end_ = false;
   bool is_closed_ = false;
+  bool has_repeated_decimal_comma_ = false;
 };
 
 }  // namespace waybill

@@ -48,6 +48,10 @@ bool DecimalMarkScan::CheckDecodedRecords() {
     const auto cells = reader_->GetCsvCells();
     if (!cells.ok()) continue;  // The node reports a row that cannot be split.
     Status status = check_.AddRow(reader_->GetCsvHeader(), *cells);
+    if (decimal_comma_row_.empty() && check_.HasDecimalComma()) {
+      decimal_comma_line_ = record.position.line;
+      decimal_comma_row_ = std::string(record.text) + '\n';
+    }
     if (!ambiguous_line_ && check_.HasAmbiguousPoint()) ambiguous_line_ = record.position.line;
     if (ambiguous_line_ && is_followed_) {
       status.Update(

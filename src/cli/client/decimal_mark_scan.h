@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "cli/client/input_dialect.h"
@@ -25,6 +26,11 @@ class DecimalMarkScan {
   bool IsUndecided(uint64_t line) const { return reader_ && DependsOnMark(line); }
   // Fails if the row at line would be misread, or the scan has ended before it could tell.
   Status CheckLine(uint64_t line) const { return DependsOnMark(line) ? status_ : OkStatus(); }
+  // Returns the first row with a decimal comma and its line end, if it starts before line. A file
+  // with the rows from line on needs it too, or a cell such as 1.250 would be a fraction there.
+  std::string_view GetDecimalCommaRow(uint64_t line) const {
+    return decimal_comma_line_ < line ? decimal_comma_row_ : std::string_view();
+  }
 
  private:
   // The rows after an ambiguous one wait too, to keep the order of the input.
@@ -37,6 +43,8 @@ class DecimalMarkScan {
   AssumedPointCheck check_;
   std::optional<uint64_t> ambiguous_line_;  // The first one.
   std::optional<uint64_t> unterminated_line_;
+  uint64_t decimal_comma_line_ = 0;
+  std::string decimal_comma_row_;
   Status status_;
 };
 

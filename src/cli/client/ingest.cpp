@@ -92,7 +92,7 @@ class Ingester {
         target_(FormatTarget(options_)),
         batch_options_(MakeBatchOptions(options_)),
         total_size_(inputs.GetTotalSize()),
-        unsent_writer_(options_.unsent_directory) {
+        unsent_writer_(options_.GetSaveLocation()) {
     AbandonBlockedOutputOnStop(stop_flag_);
   }
 

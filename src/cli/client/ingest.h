@@ -2,6 +2,7 @@
 
 #include "cli/client/connection.h"
 #include "cli/client/kafka_stream.h"
+#include "cli/client/saved_input_name.h"
 #include "event/input/csv_escapes.h"
 #include "event/input/csv_values.h"
 
@@ -10,6 +11,7 @@ namespace waybill {
 struct IngestOptions {
   // Whether only a signal or an error ends the input.
   bool IsEndless() const { return should_follow || !kafka.brokers.empty(); }
+  SavedInputLocation GetSaveLocation() const { return {unsent_directory, is_retraction}; }
   bool ShouldReportInvalid() const { return on_invalid == "report" || !rejects_path.empty(); }
 
   ConnectionOptions connection;

@@ -37,8 +37,14 @@ Status CheckFlags(const IngestOptions& options) {
   }
   if (!cause.empty()) return MakeError(StatusCode::kInvalidArgument, "{}", cause);
   for (const std::string& path : options.paths) {
-    if (std::error_code error; !std::filesystem::equivalent(path, options.rejects_path, error))
-      continue;
+    std::error_code error;
+    const std::string target = std::filesystem::canonical(path == "-" ? "/dev/stdin" : path, error);
+    if (!options.is_retraction && !options.is_dry_run && IsRetractionPath(target)) {
+      return MakeError(
+          StatusCode::kInvalidArgument,
+          "{} has events that `waybill retract` was to remove; pass it to that command", target);
+    }
+    if (!std::filesystem::equivalent(path, options.rejects_path, error)) continue;
     return MakeError(StatusCode::kInvalidArgument, "--rejects {} is also an input", path);
   }
   // Otherwise a node decides, with its own zones.
@@ -90,7 +96,7 @@ StatusOr<std::unique_ptr<BatchStream>> IngestInputs::OpenStream(size_t index) co
     return OpenFollowedLog(options.paths[index], options.checkpoint_path, file_dialect,
                            options.batch_size);
   }
-  ASSIGN_OR_RETURN(auto source, OpenInputSource(files[index], options.unsent_directory));
+  ASSIGN_OR_RETURN(auto source, OpenInputSource(files[index], options.GetSaveLocation()));
   return std::make_unique<BatchReader>(std::move(source), names[index], file_dialect,
                                        options.batch_size);
 }

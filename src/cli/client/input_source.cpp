@@ -132,8 +132,8 @@ std::string CloseStream(FileDescriptor file) {
 // A pipe, a FIFO, a socket or a device.
 class StreamSource final : public InputSource {
  public:
-  StreamSource(FileDescriptor file, const std::string& spool_directory)
-      : file_(std::move(file)), spool_(spool_directory) {}
+  StreamSource(FileDescriptor file, const SavedInputLocation& spool_location)
+      : file_(std::move(file)), spool_(spool_location) {}
 
   bool IsStream() const override { return true; }
   bool IsAtEnd() const override { return file_.Get() < 0 && last_bytes_.empty(); }
@@ -203,12 +203,25 @@ StatusOr<FileDescriptor> TakeStandardInput() {
   return file;
 }
 
+// A path such as /dev/stdin opens a pipe again. While an inherited descriptor reads it too, the
+// producer's writes would succeed after this command has stopped reading.
+void CloseInheritedReaders(const struct stat& pipe_status) {
+  const StatusOr<FileDescriptor> null_file = OpenFileDescriptor("/dev/null", O_RDONLY);
+  if (!null_file.ok()) return;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {
+    const int number = std::stoi(entry.path().filename());
+    if (struct stat status{}; fstat(number, &status) == 0 && status.st_dev == pipe_status.st_dev &&
+                              status.st_ino == pipe_status.st_ino && fcntl(number, F_GETFD) == 0 &&
+                              (fcntl(number, F_GETFL) & O_ACCMODE) == O_RDONLY) {
+      dup2(null_file->Get(), number);
+    }
+  }
+}
+
 }  // namespace
 
-bool InputFile::IsStream() const {
-  return !S_ISREG(status.st_mode) ||
-         std::filesystem::path(path).filename().string().starts_with(kSpoolNamePrefix);
-}
+bool InputFile::IsStream() const { return !S_ISREG(status.st_mode) || IsSpoolPath(path); }
 
 StatusOr<InputFile> InspectInputFile(const std::string& path) {
   const bool is_standard_input = path == kStandardInputPath;
@@ -225,14 +238,14 @@ StatusOr<InputFile> InspectInputFile(const std::string& path) {
 }
 
 StatusOr<std::unique_ptr<InputSource>> OpenInputSource(const InputFile& file,
-                                                       const std::string& spool_directory) {
+                                                       const SavedInputLocation& spool_location) {
   // Linux reports no end of a FIFO to poll until a producer has opened it.
   const int flags = S_ISFIFO(file.status.st_mode) ? O_RDONLY | O_NONBLOCK : O_RDONLY;
   ASSIGN_OR_RETURN(FileDescriptor descriptor, file.path == kStandardInputPath
                                                   ? TakeStandardInput()
                                                   : OpenFileDescriptor(file.path, flags));
-  if (file.IsStream())
-    return std::make_unique<StreamSource>(std::move(descriptor), spool_directory);
+  if (S_ISFIFO(file.status.st_mode)) CloseInheritedReaders(file.status);
+  if (file.IsStream()) return std::make_unique<StreamSource>(std::move(descriptor), spool_location);
   return std::make_unique<FileSource>(std::move(descriptor), file.status);
 }
 

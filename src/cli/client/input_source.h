@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "cli/client/saved_input_name.h"
 #include "common/bytes.h"
 #include "common/status.h"
 
@@ -58,9 +59,9 @@ struct InputFile {
 StatusOr<InputFile> InspectInputFile(const std::string& path);
 
 // Does not wait for the producer of a FIFO. The source of a regular file fails with kAborted once
-// that differs from file.status. That of a stream has a file in spool_directory until it is
+// that differs from file.status. That of a stream has a file at spool_location until it is
 // destroyed.
 StatusOr<std::unique_ptr<InputSource>> OpenInputSource(const InputFile& file,
-                                                       const std::string& spool_directory);
+                                                       const SavedInputLocation& spool_location);
 
 }  // namespace waybill

@@ -1,7 +1,6 @@
 #include "cli/client/input_spool.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/time/clock.h>
 #include <fcntl.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
@@ -39,8 +38,8 @@ int GetWaitingSize(const FileDescriptor& stream) {
   return ioctl(stream.Get(), FIONREAD, &size) == 0 ? size : 0;
 }
 
-InputSpool::InputSpool(std::string directory)
-    : directories_{std::move(directory), GetTemporaryDirectory()} {}
+InputSpool::InputSpool(SavedInputLocation location)
+    : location_(std::move(location)), directories_{location_.directory, GetTemporaryDirectory()} {}
 
 InputSpool::~InputSpool() {
   if (!path_.empty()) unlink(path_.c_str());
@@ -154,8 +153,7 @@ Status InputSpool::RewriteFile(std::string_view prefix, uint64_t file_offset) {
   const std::string& directory = directories_[directory_index_];
   const std::string description = "a spool file in " + directory;
   std::string temporary_path =
-      fmt::format("{}/.{}{}-XXXXXX", directory, kSpoolNamePrefix,
-                  absl::FormatTime("%Y%m%dT%H%M%SZ", absl::Now(), absl::UTCTimeZone()));
+      fmt::format("{}/.{}", directory, location_.FormatNameTemplate(kSpoolKindName));
   FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   if (file.Get() < 0) return MakeSystemError("create", description);
   absl::Cleanup cleanup = [&] { unlink(temporary_path.c_str()); };
@@ -169,7 +167,7 @@ Status InputSpool::RewriteFile(std::string_view prefix, uint64_t file_offset) {
     size += bytes.size();
   }
   if (fdatasync(file.Get()) != 0) return MakeSystemError("sync", description);
-  if (name_.empty()) name_ = temporary_path.substr(temporary_path.rfind(kSpoolNamePrefix));
+  if (name_.empty()) name_ = temporary_path.substr(directory.size() + sizeof "/." - 1);
   std::string path = fmt::format("{}/{}", directory, name_);
   // Both directories may be the same one under different paths.
   std::error_code error;

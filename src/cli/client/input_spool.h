@@ -7,12 +7,11 @@
 #include <string>
 #include <string_view>
 
+#include "cli/client/saved_input_name.h"
 #include "common/bytes.h"
 #include "process/system.h"
 
 namespace waybill {
-
-inline constexpr std::string_view kSpoolNamePrefix = "waybill-spool-";
 
 // TMPDIR, or else /var/tmp, because /tmp often is in memory.
 std::string GetTemporaryDirectory();
@@ -23,14 +22,14 @@ Status SyncParentDirectory(const std::string& path);
 int GetWaitingSize(const FileDescriptor& stream);
 
 // Queues the consumed bytes of a stream in a named file, which outlives a killed process, and
-// once synced a crash of the host. The file always is an input that `waybill ingest` can read. If
+// once synced a crash of the host. The file always is an input that its command can read. If
 // its directory fails, it moves to the temporary one, and if that fails, the later bytes stay in
 // memory. See journal/pipe-spool.md.
 class InputSpool {
  public:
   static constexpr size_t kMaxMemorySize = 8 * kMiB;
 
-  explicit InputSpool(std::string directory);
+  explicit InputSpool(SavedInputLocation location);
   InputSpool(const InputSpool&) = delete;
   InputSpool& operator=(const InputSpool&) = delete;
   // Removes the file, so its events must be stored or saved by then.
@@ -58,6 +57,7 @@ class InputSpool {
     return file_size_ - (end_offset_ - stream_offset);
   }
 
+  SavedInputLocation location_;
   std::array<std::string, 2> directories_;
   size_t directory_index_ = 0;
   Status write_error_;  // Once every directory has failed.

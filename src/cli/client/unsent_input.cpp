@@ -1,7 +1,6 @@
 #include "cli/client/unsent_input.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/time/clock.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -34,6 +33,9 @@ constexpr auto kExtensions = std::to_array<std::string_view>({".ndjson", ".json"
 // It is no valid header, so that a truncated row, which looks valid, is not ingested unchecked.
 constexpr std::string_view kUnparsedCsvWarning =
     "The first row is invalid or the last is truncated. Repair them and remove this line.\n";
+constexpr std::string_view kUnparsedDecimalCommaWarning =
+    "The first row shows the decimal comma. The second is invalid or the last is truncated. Repair "
+    "them and remove this line.\n";
 
 Status SyncFileAndDirectory(const FileDescriptor& file, const std::string& path) {
   return fsync(file.Get()) == 0 ? SyncParentDirectory(path) : MakeSystemError("sync", path);
@@ -71,8 +73,8 @@ std::string UnsentFile::FormatAdvice(std::string_view command_name) const {
                      fmt::format(fmt::runtime(kKindTexts[size_t(kind)].advice), command_name));
 }
 
-UnsentInputWriter::UnsentInputWriter(std::string directory)
-    : directories_{std::move(directory), GetTemporaryDirectory()} {}
+UnsentInputWriter::UnsentInputWriter(SavedInputLocation location)
+    : location_(std::move(location)), directories_{location_.directory, GetTemporaryDirectory()} {}
 
 void UnsentInputWriter::SaveRejectedEvent(size_t file_index, const InputBatch& batch,
                                           size_t record_index) {
@@ -107,7 +109,9 @@ Status UnsentInputWriter::SaveRemainder(size_t file_index, BatchReader& reader) 
     SaveBatch(file_index, *batch);
   }
   std::string header = reader.FormatCsvHeader();
-  if (!header.empty()) header.insert(0, kUnparsedCsvWarning);
+  if (const std::string_view row = reader.GetDecimalCommaRow(); !header.empty()) {
+    header.insert(0, row.empty() ? kUnparsedCsvWarning : kUnparsedDecimalCommaWarning).append(row);
+  }
   while (true) {
     ASSIGN_OR_RETURN(const std::string text, reader.TakeUnparsedText());
     if (text.empty()) break;
@@ -173,9 +177,7 @@ Status UnsentInputWriter::AppendToFile(Output& output, UnsentKind kind, std::str
   const bool is_new = output.file.Get() < 0;
   if (is_new) {
     const std::string& directory = directories_[output.directory_index];
-    const std::string name = fmt::format(
-        "waybill-{}-{}-XXXXXX{}", GetKindName(kind),
-        absl::FormatTime("%Y%m%dT%H%M%SZ", absl::Now(), absl::UTCTimeZone()), extension);
+    const std::string name = location_.FormatNameTemplate(GetKindName(kind)).append(extension);
     std::error_code error;
     output.path =
         std::filesystem::weakly_canonical(std::filesystem::absolute(directory, error), error) /

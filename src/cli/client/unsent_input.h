@@ -36,7 +36,7 @@ struct UnsentFile {
 // the temporary one, and then on standard error. Its methods block.
 class UnsentInputWriter {
  public:
-  explicit UnsentInputWriter(std::string directory);
+  explicit UnsentInputWriter(SavedInputLocation location);
 
   // Each writes in the order of its calls.
   void SaveRejectedEvent(size_t file_index, const InputBatch& batch, size_t record_index);
@@ -69,6 +69,7 @@ class UnsentInputWriter {
                       std::string_view header, std::string_view bytes);
   void CloseFile(Output& output, UnsentKind kind);
 
+  SavedInputLocation location_;
   std::vector<std::string> directories_;
   std::map<Key, Output> outputs_;
   std::vector<UnsentFile> closed_files_;

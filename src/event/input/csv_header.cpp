@@ -52,6 +52,13 @@ size_t FindCellIndex(const CsvHeader& header, const std::string& name) {
   return column == header.columns.end() ? header.columns.size() : column->cell_index;
 }
 
+// A longer number is more likely an id that has lost its name.
+bool IsRowNumber(std::string_view cell) {
+  constexpr size_t kMaxDigitCount = 9;
+  return cell.size() <= kMaxDigitCount && (cell == "0" || !cell.starts_with('0')) &&
+         std::ranges::all_of(cell, absl::ascii_isdigit);
+}
+
 // The name as it appears on a screen.
 std::string GetVisibleName(std::string_view name) {
   return absl::StrReplaceAll(std::string(TrimInvisibleCharacters(name)), {{"\u00a0", " "}});
@@ -220,6 +227,14 @@ StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> de
       fmt::join(missing_columns, " and "),
       declared_delimiter ? "the delimiter of the sep= line" : "commas, semicolons, tabs or |",
       QuoteText(text));
+}
+
+Status CheckUnnamedCell(const CsvColumn& column, std::string_view cell) {
+  // pandas and R write the numbers of the rows there.
+  if (cell.empty() || (column.cell_index == 0 && IsRowNumber(cell))) return OkStatus();
+  return MakeError(StatusCode::kInvalidArgument,
+                   "column {} has the value {}, but no name in the CSV header",
+                   column.cell_index + 1, QuoteText(cell));
 }
 
 // An id has its own check, which is optional.

@@ -46,6 +46,9 @@ StatusOr<std::optional<char>> ParseDelimiterLine(std::string_view text);
 StatusOr<CsvHeader> ParseCsvHeader(std::string_view text, std::optional<char> declared_delimiter,
                                    const SharedRecordLayout& layout);
 
+// Fails if a column without a name has a value, as in a row that an unquoted delimiter has shifted.
+Status CheckUnnamedCell(const CsvColumn& column, std::string_view cell);
+
 // Earlier releases stored the byte order mark of an appended file in the first cell, so removing it
 // would store a resent row twice. Returns that cell's column, or null.
 const CsvColumn* FindColumnWithByteOrderMark(std::string_view row_text, const CsvHeader& header);

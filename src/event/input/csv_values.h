@@ -38,7 +38,8 @@ class AssumedPointCheck {
   // Ignores a row without a cell for each column.
   Status AddRow(const CsvHeader& header, std::span<const std::string_view> cells);
   bool HasAmbiguousPoint() const { return !ambiguous_cell_.empty(); }
-  bool HasFailed() const { return HasAmbiguousPoint() && !decimal_comma_cell_.empty(); }
+  bool HasDecimalComma() const { return !decimal_comma_cell_.empty(); }
+  bool HasFailed() const { return HasAmbiguousPoint() && HasDecimalComma(); }
 
  private:
   std::string ambiguous_name_;

@@ -220,9 +220,10 @@ std::string_view RecordReader::GetRetainedText() const {
   return {text_.data() - GetRetainedSize(), text_.size() + GetRetainedSize()};
 }
 
-std::optional<std::string> RecordReader::EncodeRestartPrefix(uint64_t consumed_size) const {
+std::optional<std::string> RecordReader::EncodeRestartPrefix(uint64_t consumed_size,
+                                                             std::string_view csv_rows) const {
   if (!restart_offset_ || !decoder_.CanRestart(consumed_size)) return std::nullopt;
-  std::string text = csv_header_ ? csv_header_->FormatLines() : restart_head_;
+  std::string text = csv_header_ ? csv_header_->FormatLines().append(csv_rows) : restart_head_;
   return decoder_.EncodeRestartPrefix(text.append(buffer_, *restart_offset_));
 }
 

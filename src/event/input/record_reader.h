@@ -50,7 +50,9 @@ class RecordReader {
   std::string_view GetRetainedText() const;
   // Returns bytes that can replace the consumed_size bytes that DecodeInput has consumed, so that
   // the input has no record before the last returned one. Returns nothing if it cannot start there.
-  std::optional<std::string> EncodeRestartPrefix(uint64_t consumed_size) const;
+  // csv_rows follow a CSV header.
+  std::optional<std::string> EncodeRestartPrefix(uint64_t consumed_size,
+                                                 std::string_view csv_rows = "") const;
   // Removes and returns that text, with any bytes that the decoder cannot convert. It ends the
   // splitting: only DecodeInput and further calls may follow.
   std::string TakeRetainedText();

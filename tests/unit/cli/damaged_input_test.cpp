@@ -135,6 +135,8 @@ void AddOtherCsvCases(std::vector<DamageCase>& cases) {
        {"<id>,<time>,city\na,<t>,Bonn\x1a", "line 2: the input ends with Ctrl-Z"},
        {"status,<id>,<time>\nlost,a,<t>\n\ufefflost,b,<t>\n", "^a; 1 rejected"},
        {"<id>,<time>,city\na,<t>,\\N\n", "^; 1 rejected"},
+       {",<id>,<time>,city,\n0,a,<t>,Bonn,\n1,b,<t>,Washington, D.C.\n", "^a; 1 rejected"},
+       {"<id>,<time>,waybill_csv_v1\na,<t>,escaped city\n", "^; 1 rejected"},
        {"<id>,<time>,weight_kg\na,<t>,\"1,250\"\n", "^; 1 rejected"},
        {"<id>,<time>\n9.40011E+21,<t>\n12345.0,<t>\n#N/A,<t>\n\" a\",<t>\n", "^; 4 rejected"},
        {"<id>,<time>,city\na,<t>,\"two\r\nlines\"\nb,<t>\nc,<t>,Bonn, DE\n\ne,<t>,K\xf6ln\n"

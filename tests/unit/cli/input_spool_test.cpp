@@ -1,6 +1,7 @@
 #include "cli/client/input_spool.h"
 
 #include <gtest/gtest.h>
+#include <poll.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -106,6 +107,31 @@ TEST(InputSpoolTest, FileAndUnreadInputAlwaysHaveEveryUnconfirmedRecord) {
   }
 }
 
+TEST(InputSpoolTest, FileKeepsTheRowThatShowsADecimalComma) {
+  const TemporaryDirectory directory;
+  SourcePipe pipe(directory.GetPath());
+  BatchReader reader(std::move(pipe.source), "pipe", {}, 1, /*checkpoint_interval=*/1);
+  const std::string first_lines = "shipment_id,event_time,weight_kg\na,1772716680000,\"12,5\"\n";
+  pipe.WriteBytes(first_lines);
+  for (int index = 0; index < 10; ++index) {
+    ASSERT_EQ(reader.ReadBatch().status(), OkStatus());
+    ASSERT_EQ(reader.ReleaseBatches(reader.GetBatchIndex()), OkStatus());
+    pipe.WriteBytes(fmt::format("S{},1772716680000,7\n", index));
+  }
+  EXPECT_EQ(ReadSpoolFile(directory), "sep=,\n" + first_lines + "S8,1772716680000,7\n");
+}
+
+TEST(InputSpoolTest, ClosingAPipeThatWasOpenedByItsPathDisconnectsTheProducer) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);  // Without O_CLOEXEC, as an inherited descriptor.
+  const FileDescriptor read_end(ends[0]);
+  const FileDescriptor write_end(ends[1]);
+  OpenDescriptorSource(read_end)->Close();
+  pollfd request{.fd = write_end.Get(), .events = POLLOUT};
+  ASSERT_EQ(poll(&request, 1, 0), 1);
+  EXPECT_NE(request.revents & POLLERR, 0);
+}
+
 TEST(InputSpoolTest, ReturnsItsBytesInOrderAcrossReleasesAndAFullFile) {
   const TemporaryDirectory directory;
   rlimit previous_limit{};
@@ -117,7 +143,7 @@ TEST(InputSpoolTest, ReturnsItsBytesInOrderAcrossReleasesAndAFullFile) {
   std::string appended_bytes;
   std::string taken_bytes;
   {
-    InputSpool spool(directory.GetPath());
+    InputSpool spool({directory.GetPath()});
     for (int step = 0; step < 100; ++step) {
       const std::string bytes(random() % (256 * kKiB), char(step));
       spool.AppendBytes(bytes);

@@ -27,7 +27,7 @@ class UnsentInputTest : public testing::Test {
  protected:
   // Returns the contents of each file.
   std::map<UnsentKind, std::string> SaveRemainder(BatchReader& reader) {
-    UnsentInputWriter writer(directory_.GetPath());
+    UnsentInputWriter writer({directory_.GetPath()});
     reader.CloseSource();
     EXPECT_EQ(writer.SaveRemainder(0, reader), OkStatus());
     std::map<UnsentKind, std::string> contents;
@@ -57,11 +57,21 @@ TEST_F(UnsentInputTest, SavesMappedPayloadsOnceAndInTheirOrder) {
   std::deque<InputBatch> pieces(2, {.payloads = std::make_shared<InputBatch>(payloads)});
   pieces[0].AppendLine("", {.payload_index = 1});
   for (const uint32_t index : {0, 1}) pieces[1].AppendLine("{}", {.payload_index = index});
-  UnsentInputWriter writer(directory_.GetPath());
+  UnsentInputWriter writer({directory_.GetPath()});
   writer.SavePieces(0, pieces);
   const std::string path = writer.CloseFiles().at(0).path;
   EXPECT_EQ((std::ostringstream() << std::ifstream(path).rdbuf()).str(),
             "  {\"a\":0}\n{\"a\":1}\n");
+}
+
+TEST_F(UnsentInputTest, RepeatsTheRowThatShowsADecimalComma) {
+  const std::string first_lines = "shipment_id,event_time,weight_kg\na,1772716680000,\"12,5\"\n";
+  const std::string ambiguous_row = "c,1772716680000,1.250\n";
+  EXPECT_THAT(SaveAfterError(first_lines + "b,1772716680000,7\n" + ambiguous_row),
+              ElementsAre(Pair(UnsentKind::kUnsent, EndsWith(first_lines + ambiguous_row))));
+  const std::string last_lines = "shipment_id,event_time\n" + ambiguous_row;
+  EXPECT_THAT(SaveAfterError(first_lines + last_lines),
+              ElementsAre(Pair(UnsentKind::kUnparsed, EndsWith(first_lines + last_lines))));
 }
 
 // The weights make the reader withhold the rows of CSV.
