@@ -131,6 +131,14 @@ Task<StatusOr<std::string>> Router::ReadLatestRows(proto::LatestRequest request)
   co_return bytes;
 }
 
+Status Router::ReserveRowBytes(size_t byte_count, Reservation& memory) {
+  if (memory.TryGrow(latest_budget_, byte_count)) return OkStatus();
+  return MakeError(
+      StatusCode::kResourceExhausted,
+      "the node's running latest requests and erasures would exceed their limit of {} MiB",
+      kMaxLatestResponseBytes / kMiB);
+}
+
 Task<Status> Router::AppendLatestRows(proto::LatestRequest request, CollectedRows& rows) {
   std::map<size_t, proto::LatestRequest> shard_requests;
   for (std::string& shipment_id : *request.mutable_shipment_ids()) {
@@ -162,11 +170,7 @@ Task<Status> Router::AppendLatestRowsOfShard(proto::LatestRequest request, Colle
                           "the latest events exceed {} bytes; request fewer shipment_ids",
                           kMaxLatestResponseBytes);
     }
-    if (!rows.memory.TryGrow(latest_budget_, byte_count)) {
-      co_return MakeError(StatusCode::kResourceExhausted,
-                          "the node's running latest requests would exceed their limit of {} MiB",
-                          kMaxLatestResponseBytes / kMiB);
-    }
+    CO_RETURN_IF_ERROR(ReserveRowBytes(byte_count, rows.memory));
     rows.chunks.push_back(std::move(*response.mutable_rows()));
     rows.byte_count = byte_count;
     request.mutable_shipment_ids()->DeleteSubrange(0, int(answered_count));

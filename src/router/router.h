@@ -51,6 +51,8 @@ class Router {
   // Sets that default without a call, and lets each replica extend it.
   Task<Status> SetDefaultLatestRange(proto::LatestRequest& request);
   Task<StatusOr<std::string>> ReadLatestRows(proto::LatestRequest request);
+  // Raises memory to byte_count, for a request that collects the rows of many shipments.
+  Status ReserveRowBytes(size_t byte_count, Reservation& memory);
   // The node's wall time, corrected by the other nodes' clocks.
   ClusterClock& GetClusterClock() const { return coordinators_.GetClusterClock(); }
   ChangeReader& GetChangeReader() { return changes_; }
@@ -127,7 +129,7 @@ class Router {
   ChangeReader changes_{clock_, topology_, reader_};
   ZoneVerifier zone_verifier_;
   OffsetRecorder offset_recorder_;
-  Budget latest_budget_;  // For the rows of the latest requests that still wait for a reply.
+  Budget latest_budget_;  // Of ReserveRowBytes.
 };
 
 }  // namespace waybill

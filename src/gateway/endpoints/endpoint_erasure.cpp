@@ -61,18 +61,26 @@ Task<StatusOr<TimeRange>> ReadTimeRange(EndpointCall& call) {
   co_return TimeRange{from_us.value_or(TimeRange().first), to_us - 1};
 }
 
-Task<Status> AppendTimeline(Router& router, proto::TimelineRequest request, std::string& rows) {
+// The stored events that an erasure's time range does not cover.
+struct LaterRows {
+  std::string bytes;
+  Reservation memory;
+};
+
+Task<Status> AppendTimeline(Router& router, proto::TimelineRequest request, LaterRows& rows) {
   request.set_limit(kTimelinePageSize);
   while (true) {
     CO_ASSIGN_OR_RETURN(const proto::TimelineResponse page, co_await router.ReadTimeline(request));
     CO_ASSIGN_OR_RETURN(const std::vector<RowView> views, ParseResponseRows(page.rows()));
-    rows += page.rows();
-    if (rows.size() > kMaxBatchSize) {
+    const size_t byte_count = rows.bytes.size() + page.rows().size();
+    if (byte_count > kMaxBatchSize) {
       co_return MakeError(StatusCode::kOutOfRange,
                           "the events that are dated in the future exceed {} bytes; erase fewer "
                           "shipments at once, or retract those events",
                           kMaxBatchSize);
     }
+    CO_RETURN_IF_ERROR(router.ReserveRowBytes(byte_count, rows.memory));
+    rows.bytes += page.rows();
     if (!page.has_more() || views.empty()) co_return OkStatus();
     ToProto(TimelinePosition::FromRow(views.back(), page.last_order_version()),
             request.mutable_after());
@@ -80,8 +88,8 @@ Task<Status> AppendTimeline(Router& router, proto::TimelineRequest request, std:
 }
 
 // Returns the concatenated stored rows of the shipments from first_time_us on.
-Task<StatusOr<std::string>> ReadLaterRows(Router& router, const std::set<std::string>& shipment_ids,
-                                          int64_t first_time_us) {
+Task<StatusOr<LaterRows>> ReadLaterRows(Router& router, const std::set<std::string>& shipment_ids,
+                                        int64_t first_time_us) {
   proto::LatestRequest latest_request;
   latest_request.mutable_shipment_ids()->Add(shipment_ids.begin(), shipment_ids.end());
   proto::ReadOptions& options = *latest_request.mutable_options();
@@ -89,7 +97,9 @@ Task<StatusOr<std::string>> ReadLaterRows(Router& router, const std::set<std::st
   ToProto(TimeRange{.first = first_time_us}, options.mutable_time_range());
   CO_ASSIGN_OR_RETURN(const std::string last_rows, co_await router.ReadLatestRows(latest_request));
   CO_ASSIGN_OR_RETURN(const std::vector<RowView> views, ParseResponseRows(last_rows));
-  std::string rows;
+  LaterRows rows;
+  // Each of last_rows is read again, so this reserves no more than the result needs.
+  CO_RETURN_IF_ERROR(router.ReserveRowBytes(last_rows.size(), rows.memory));
   for (const RowView last_row : views) {
     proto::TimelineRequest request;
     request.mutable_shipment_id()->assign(last_row.GetShipmentId());
@@ -105,7 +115,8 @@ ServerResponse MakeDryRunResponse(std::string_view to_text, std::string_view lat
     if (body.back() != '[') body += ',';
     AppendEventJson(row, body);
   }
-  return {.body = body + "]}\n"};
+  body += "]}\n";
+  return {.body = std::move(body)};
 }
 
 using PurgeReply = std::pair<const proto::Process&, StatusOr<proto::PurgeErasedRowsResponse>>;
@@ -169,16 +180,25 @@ EndpointResult EraseShipments(EndpointCall& call) {
   CO_ASSIGN_OR_RETURN(const bool is_dry_run,
                       call.parameters.GetChoice("dry_run", {"false", "true"}));
   CO_ASSIGN_OR_RETURN(const TimeRange time_range, co_await ReadTimeRange(call));
-  std::string later_rows;
+  // A job may outlive a cancelled request.
+  const auto later_rows = std::make_shared<LaterRows>();
   if (call.parameters.FindValue("to") == nullptr) {
-    CO_ASSIGN_OR_RETURN(later_rows,
+    CO_ASSIGN_OR_RETURN(*later_rows,
                         co_await ReadLaterRows(call.router, shipment_ids, time_range.last + 1));
   }
   const std::string to_text = FormatTimestamp(time_range.last + 1);
-  if (is_dry_run) co_return MakeDryRunResponse(to_text, later_rows);
+  if (is_dry_run) {
+    co_return co_await RunOnWorker(call.runtime.workers, Lane::kCompute, [to_text, later_rows] {
+      return MakeDryRunResponse(to_text, later_rows->bytes);
+    });
+  }
 
   const bool has_from = time_range.first != TimeRange().first;
-  std::string rows = MakeRetractionRows(later_rows);
+  std::string rows;
+  if (!later_rows->bytes.empty()) {
+    rows = co_await RunOnWorker(call.runtime.workers, Lane::kCompute,
+                                [later_rows] { return MakeRetractionRows(later_rows->bytes); });
+  }
   for (const std::string& shipment_id : shipment_ids) {
     if (time_range.IsEmpty()) break;
     LogInfo(kErasureMessage, {{"shipment_id", shipment_id},
@@ -195,7 +215,7 @@ EndpointResult EraseShipments(EndpointCall& call) {
   }
   co_return MakeJsonResponse(
       {{"to", to_text},
-       {"retracted", SplitRows(later_rows).size()},
+       {"retracted", SplitRows(later_rows->bytes).size()},
        {"token", FormatToken(call.cluster_id, result.token_index, result.token_history_id)}});
 }
 

@@ -120,5 +120,28 @@ TEST_F(ReadContinuationTest, UnfinishedLatestRequestsShareABudget) {
   EXPECT_EQ(SendPost("/v1/shipments/latest", query.dump()).result_int(), 200);
 }
 
+TEST_F(ReadContinuationTest, FutureEventsOfErasuresShareThatBudget) {
+  proto::Topology message = topology_->GetMessage();
+  message.set_cluster_version(kMaxClusterVersion);
+  topology_ = std::make_shared<Topology>(message);
+  for (int index = 0; index < 40; ++index) {
+    ParseBody(IngestLines(MakeLine("A", 24h / 1ms + index, std::string(500 * kKiB, 'x'))));
+  }
+  const std::string body = Json{{"shipment_ids", {"A"}}, {"dry_run", true}}.dump();
+  store_.delay = 100ms;
+  std::deque<RawHttpClient> clients;
+  for (int count = 0; count < 5; ++count) {
+    clients.emplace_back(world_, client_process_, "gateway:80")
+        .SendBytes(FormatPostRequest("/v1/shipments/erase", body, kJsonHeader));
+  }
+  std::string errors;
+  for (RawHttpClient& client : clients) {
+    const ParsedResponse response = client.ReadResponse().value();
+    if (response.result_int() != 200) errors += GetErrorMessage(response, 429);
+  }
+  EXPECT_THAT(errors, HasSubstr("and erasures would exceed"));
+  EXPECT_EQ(ParseBody(SendPost("/v1/shipments/erase", body)).at("later_events").size(), 40);
+}
+
 }  // namespace
 }  // namespace waybill
