@@ -4,12 +4,13 @@ import json
 import os
 import socket
 import subprocess
+import tempfile
 
 import pytest
 
-from harness.commands import BINARY_PATH, run_tool, run_waybill
+from harness.commands import BINARY_PATH, run_tool, run_waybill, start_waybill
 from harness.events import decode_ndjson, make_batch
-from harness.waiting import TIMEOUT_SECONDS
+from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 EVENT_COUNT = 20
 
@@ -52,9 +53,19 @@ def test_file_is_synced_before_the_cursor_and_gets_whole_lines(arguments, tmp_pa
     assert trace.index(f"<{output_path}>") < trace.index(f"<{tmp_path}/cursor")
 
 
-def test_deleted_file_stops_the_command(arguments, tmp_path):
-    with (tmp_path / "changes").open("w") as output:
-        (tmp_path / "changes").unlink()
-        result = subprocess.run([BINARY_PATH, *arguments], stdout=output, timeout=TIMEOUT_SECONDS)
-    assert result.returncode == 1
-    assert len(decode_ndjson(run_waybill(*arguments).stdout)) == EVENT_COUNT
+def test_deleted_file_stops_the_command(api, arguments, tmp_path):
+    with start_waybill(tmp_path / "changes", *arguments, "--follow") as command:
+        wait_until(command.read_stdout, "the first page")
+        command.stdout_path.unlink()
+        api.save_events(events := make_batch(1))
+        assert command.process.wait(TIMEOUT_SECONDS / 4) == 1
+    changes = decode_ndjson(run_waybill(*arguments).stdout)
+    assert events[0] in [change["event"] for change in changes]
+
+
+def test_file_without_a_name_is_an_output(arguments):
+    with tempfile.TemporaryFile() as output:
+        subprocess.run(
+            [BINARY_PATH, *arguments], stdout=output, check=True, timeout=TIMEOUT_SECONDS
+        )
+    assert run_waybill(*arguments).stdout == ""

@@ -1,6 +1,7 @@
 """The Python client, against a cluster and against scripted failures."""
 
 import concurrent.futures
+import copy
 import datetime
 import decimal
 import json
@@ -91,8 +92,10 @@ def test_numbers_are_read_exactly(client):
     event = make_event(make_shipment_id(), latitude=-0.0, size=0.1, numbers=exact_numbers)
     client.write_events([event])
     timeline = client.get_timeline(event["shipment_id"])
-    assert timeline == [event] and isinstance(timeline[0]["size"], float)
-    assert client.write_events(timeline).duplicates == 1
+    assert [decimal.Decimal(str(number)) for number in timeline[0]["numbers"]] == exact_numbers
+    assert client.write_events(copy.deepcopy(timeline)).duplicates == 1
+    share = timeline[0]["numbers"][0]
+    assert json.dumps([share, share * 1.5]) == "[33.333333333333336, 50.0]"
 
 
 def test_missing_value_is_absent_and_an_unknown_one_is_rejected(client):

@@ -6,7 +6,7 @@ import decimal
 import functools
 import json
 from collections.abc import Mapping
-from typing import Any, Literal
+from typing import Any, ClassVar, Literal, Self
 
 Event = dict[str, Any]
 Time = str | datetime.date  # A datetime is a date too.
@@ -49,6 +49,36 @@ class WaybillError(Exception):
         self.code: str | None = self.body.get("error", {}).get("code")
 
 
+class ExactFloat(float):
+    """A number that a float would change. Its str and encode_json have all of its digits."""
+
+    # The json module rounds a subclass, so encode_json must search for one, which takes time.
+    has_instances: ClassVar[bool] = False
+    text: str
+
+    def __new__(cls, text: str) -> Self:
+        number = super().__new__(cls, text)
+        number.text = text
+        cls.has_instances = True
+        return number
+
+    def __reduce__(self) -> tuple[type[Self], tuple[str]]:
+        return type(self), (self.text,)
+
+    def __repr__(self) -> str:
+        return self.text
+
+
+def _contains_exact_float(value: object) -> bool:
+    if type(value) is str:
+        return False
+    if isinstance(value, Mapping):
+        return any(map(_contains_exact_float, value.values()))
+    if isinstance(value, list | tuple):
+        return any(map(_contains_exact_float, value))
+    return isinstance(value, ExactFloat)
+
+
 def format_time(time: Time | None) -> str | None:
     return time.isoformat() if isinstance(time, datetime.date) else time
 
@@ -78,30 +108,28 @@ def encode_json(value: object, *, allows_missing: bool = False) -> str:
 
     With allows_missing, NaN, NaT and NA become null. Raises TypeError or ValueError.
     """
-    try:
-        return _ENCODER.encode(value)
-    except (TypeError, ValueError):
-        encode_item = functools.partial(encode_json, allows_missing=allows_missing)
-        if allows_missing and _is_missing(value):
-            return "null"
-        if isinstance(value, decimal.Decimal) and value.is_finite():
-            return str(value)
-        if isinstance(value, Mapping):
-            members = (
-                f"{encode_json(str(key))}:{encode_item(item)}" for key, item in value.items()
-            )
-            return "{" + ",".join(members) + "}"
-        if isinstance(value, list | tuple):
-            return "[" + ",".join(map(encode_item, value)) + "]"
-        raise
+    if not (ExactFloat.has_instances and _contains_exact_float(value)):
+        try:
+            return _ENCODER.encode(value)
+        except (TypeError, ValueError):
+            pass
+    encode_item = functools.partial(encode_json, allows_missing=allows_missing)
+    if allows_missing and _is_missing(value):
+        return "null"
+    if isinstance(value, ExactFloat) or (isinstance(value, decimal.Decimal) and value.is_finite()):
+        return str(value)
+    if isinstance(value, Mapping):
+        members = (f"{encode_json(str(key))}:{encode_item(item)}" for key, item in value.items())
+        return "{" + ",".join(members) + "}"
+    if isinstance(value, list | tuple):
+        return "[" + ",".join(map(encode_item, value)) + "]"
+    return _ENCODER.encode(value)  # It raises the error again.
 
 
-def _parse_fraction(text: str) -> float | decimal.Decimal:
+def _parse_fraction(text: str) -> float:
     number = float(text)
-    if repr(number) == text:
-        return number
-    exact_number = decimal.Decimal(text)
-    return number if decimal.Decimal(repr(number)) == exact_number else exact_number
+    is_exact = repr(number) == text or decimal.Decimal(repr(number)) == decimal.Decimal(text)
+    return number if is_exact else ExactFloat(text)
 
 
 def _parse_integer(text: str) -> int | float | decimal.Decimal:
@@ -117,5 +145,5 @@ _DECODER = json.JSONDecoder(parse_float=_parse_fraction, parse_int=_parse_intege
 
 
 def decode_json(text: bytes) -> Any:
-    """A number is a Decimal if encode_json would write another value for its float."""
+    """Unlike with json.loads, encode_json restores the value of each number."""
     return _DECODER.decode(text.decode())
