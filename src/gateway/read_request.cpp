@@ -45,12 +45,20 @@ Status LoadTimeRange(const Parameters& parameters, proto::ReadOptions& options) 
   return OkStatus();
 }
 
-// A node of release 3 or 4.0 refuses a cursor with a history id.
+// A node of release 3 or 4.0 refuses a cursor with a history id. A replaced one never upgrades.
 bool AcceptsCursorHistory(const Topology& topology) {
-  return std::ranges::none_of(topology.GetMessage().processes(), [](const proto::Process& process) {
+  const proto::Topology& message = topology.GetMessage();
+  const auto is_replaced = [&](NodeId id) {
+    return std::ranges::count(message.drained_node_ids(), id) > 0 &&
+           std::ranges::none_of(message.shards(), [id](const proto::Shard& shard) {
+             return std::ranges::count(shard.replicas(), id, &proto::ReplicaAssignment::node_id) >
+                    0;
+           });
+  };
+  return std::ranges::none_of(message.processes(), [&](const proto::Process& process) {
     const std::string_view version = process.binary_version();
     return process.role() == proto::ROLE_NODE &&
-           (version.starts_with("3.") || version.starts_with("4.0."));
+           (version.starts_with("3.") || version.starts_with("4.0.")) && !is_replaced(process.id());
   });
 }
 

@@ -131,7 +131,7 @@ Status Accumulator::AddFlexibleValues(uint32_t group_id, const PathValues& value
     if (IsLocalizedNumber(cell)) return MakeNotationError(cell);
     if (HasExtremes()) {
       if (const auto time = reader_->HasValueOrder() ? ParseTimeCell(cell) : std::nullopt) {
-        time_kinds_[group_id] |= time->kind;
+        time_kinds_[group_id] |= time->may_be_window ? kOtherTime : time->kind;
       }
       if (IsNumberOrString(cell)) AddCell(group_id, ConvertNumericString(cell, number_buffer_), 1);
     } else if (const std::optional<JsonNumber> number = ParseNumericCell(cell)) {

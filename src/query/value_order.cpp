@@ -24,6 +24,7 @@ constexpr size_t kNanosecondDigitCount = 9;
 constexpr int64_t kMicrosecondsPerSecond = 1s / 1us;
 // The greatest offset that is in use.
 constexpr int64_t kMaxOffsetUs = 14h / 1us;
+constexpr std::string_view kMaxNegativeOffset = "12:00";
 
 std::optional<int64_t> ParseAsUtc(std::string_view text) {
   const StatusOr<int64_t> time_us = ParseInputTime(text, absl::UTCTimeZone());
@@ -35,6 +36,21 @@ bool MayHaveOffset(std::string_view time_of_day) {
   const size_t size = std::min(time_of_day.find_first_not_of(":.,0123456789 "), time_of_day.size());
   const std::string rest = absl::AsciiStrToLower(std::string(time_of_day.substr(size)));
   return !rest.empty() && rest != "am" && rest != "pm";
+}
+
+// Returns HH:MM if text ends as "08:00-12:00" or "08:00 - 12:00" do, and otherwise nothing.
+std::string_view FindWindowEnd(std::string_view text) {
+  constexpr size_t kEndSize = 5;
+  if (text.size() <= kMinuteEnd + kEndSize) return {};
+  const std::string_view end = text.substr(text.size() - kEndSize);
+  const std::string_view separator = text.substr(kMinuteEnd, text.size() - kMinuteEnd - kEndSize);
+  return (separator == "-" || separator == " - ") && end[2] == ':' ? end : std::string_view();
+}
+
+// Of a window, only the date is compared.
+TimeCell ReadAsWindow(const TimeCell& time) {
+  if (!time.may_be_window) return time;
+  return {kOtherTime, GetDay(time.local_time_us) * kMicrosecondsPerDay};
 }
 
 // For two times without an offset.
@@ -79,18 +95,21 @@ std::optional<TimeCell> ParseTimeCell(std::string_view cell) {
   const auto local_time_us =
       text.size() > kDateSize ? ParseAsUtc(text.substr(0, local_size)) : std::nullopt;
   const auto time_us = local_time_us && local_size < text.size() ? ParseAsUtc(text) : local_time_us;
-  if (!time_us) {
+  const std::string_view window_end = FindWindowEnd(text);
+  if (!time_us || window_end > kMaxNegativeOffset) {
     const auto midnight_us = ParseAsUtc(fmt::format("{}T00:00:00", text.substr(0, kDateSize)));
     if (!midnight_us) return std::nullopt;
     if (text.size() == kDateSize) return TimeCell{kLocalTime, *midnight_us};
-    return TimeCell{.kind = kOtherTime,
-                    .local_time_us = *midnight_us,
-                    .may_have_offset = MayHaveOffset(text.substr(kDateSize + 1))};
+    return TimeCell{
+        .kind = kOtherTime,
+        .local_time_us = *midnight_us,
+        .may_have_offset = window_end.empty() && MayHaveOffset(text.substr(kDateSize + 1))};
   }
   TimeCell time{.kind = local_size < text.size() ? kInstantTime : kLocalTime,
                 .local_time_us = *local_time_us,
                 .offset_seconds = int32_t((*local_time_us - *time_us) / kMicrosecondsPerSecond),
-                .may_have_offset = local_size < text.size()};
+                .may_have_offset = local_size < text.size(),
+                .may_be_window = !window_end.empty() && text[kDateSize] == ' '};
   for (size_t digit = kMicrosecondDigitCount; digit < kNanosecondDigitCount; ++digit) {
     const size_t index = kDateAndTimeSize + 1 + digit;
     time.nanoseconds = time.nanoseconds * 10 + (index < local_size ? text[index] - '0' : 0);
@@ -100,7 +119,19 @@ std::optional<TimeCell> ParseTimeCell(std::string_view cell) {
 
 std::partial_ordering CompareWithTimeBound(const TimeCell& value, TimeCell bound,
                                            std::optional<int32_t> bound_offset_seconds) {
-  if (!value.may_have_offset && !bound.may_have_offset) return CompareAsWritten(value, bound);
+  if (value.may_be_window || bound.may_be_window) {
+    const auto order =
+        CompareWithTimeBound(ReadAsWindow(value), ReadAsWindow(bound), bound_offset_seconds);
+    TimeCell instant = value;
+    instant.may_be_window = bound.may_be_window = false;
+    return order == CompareWithTimeBound(instant, bound, bound_offset_seconds)
+               ? order
+               : std::partial_ordering::unordered;
+  }
+  // An unknown zone matters only if the bound has one.
+  const bool is_local_value =
+      !value.may_have_offset || (value.kind == kOtherTime && !bound_offset_seconds);
+  if (is_local_value && !bound.may_have_offset) return CompareAsWritten(value, bound);
   if (bound.kind == kInstantTime) bound_offset_seconds = bound.offset_seconds;
   const auto value_instant = GetInstant(value, value.offset_seconds);
   const auto bound_instant = GetInstant(bound, bound_offset_seconds.value_or(0));

@@ -29,6 +29,8 @@ struct TimeCell {
   int32_t nanoseconds = 0;    // Below the microsecond.
   int32_t offset_seconds = 0;
   bool may_have_offset = false;  // False if it is certainly a local time, in any spelling.
+  // As in "2026-03-05 08:00-12:00", the offset may be the end of a time window instead.
+  bool may_be_window = false;
 };
 
 // Reads the spellings of ParseInputTime, apart from epoch milliseconds.

@@ -56,9 +56,12 @@ def test_page_cursor_of_a_rolled_back_history_is_refused(new_cluster, tmp_path):
 
 def test_pages_continue_between_release_4_0_and_this_one(new_cluster):
     cluster = new_cluster
-    cluster.bring_up("--shards", 1, "--binary", get_release_binary(4))
+    cluster.bring_up("--shards", 1, "--spare-nodes", 1, "--binary", get_release_binary(4))
     save_paged_events(cluster)
-    apis = [cluster.get_api(name) for name in cluster.list_processes("node")]
+    # It stays registered with release 4.0.
+    run_operation(cluster, "node", "drain", "node-3")
+    cluster.run_command("local", "stop", "node-3")
+    apis = [cluster.get_api(f"node-{index}") for index in range(3)]
 
     def restart_node(name, binary_path):
         cluster.run_command("local", "stop", name)

@@ -116,8 +116,9 @@ def test_each_spelling_of_event_time_compares_as_a_time(events, early, bound, la
     assert event["eta"] == late
 
 
-def test_time_in_an_unknown_spelling_is_compared_only_by_its_date(events):
-    events.save_fields({"eta": "2026-03-05 1:18 pm"}, {"eta": "2026-03-05 9:00 am"})
+@pytest.mark.parametrize("times", [("1:18 pm", "9:00 am"), ("08:00-12:00", "09:00-10:00")])
+def test_time_in_an_unknown_spelling_is_compared_only_by_its_date(events, times):
+    events.save_fields(*({"eta": f"2026-03-05 {text}"} for text in times))
     assert events.count_matches({"eta": {"gte": "2026-03-05", "lt": "2026-03-06"}}) == 2
     for members in {"where": {"eta": {"gt": "2026-03-05 11:00 am"}}}, {"aggregates": ["max:eta"]}:
         assert "unknown spelling" in events.send_query(**members).parse_error(400)["message"]

@@ -91,6 +91,24 @@ TEST(ValueOrderTest, UnknownSpellingIsOrderedOnlyByItsDate) {
   EXPECT_EQ(CompareTimes("2026-03-05 23:18 PST", "2026-03-09"), Order::less);
 }
 
+TEST(ValueOrderTest, UnknownZoneMattersOnlyForABoundInAZone) {
+  const char* const text = "2026-03-05T23:18:00+01:00[Europe/Paris]";
+  EXPECT_EQ(CompareTimes(text, "2026-03-06"), std::partial_ordering::less);
+  EXPECT_EQ(CompareTimes(text, "2026-03-06", kHourSeconds), std::partial_ordering::unordered);
+}
+
+TEST(ValueOrderTest, PossibleWindowIsOrderedOnlyIfItsOffsetWouldAgree) {
+  using Order = std::partial_ordering;
+  for (const char* const text : {"2026-03-05 08:00-12:00", "2026-03-05 12:00-14:00",
+                                 "2026-03-05T12:00-14:00", "2026-03-05 22:00 - 06:00"}) {
+    EXPECT_EQ(CompareTimes(text, "2026-03-05", kHourSeconds), Order::greater) << text;
+    EXPECT_EQ(CompareTimes(text, "2026-03-06", kHourSeconds), Order::less) << text;
+    EXPECT_EQ(CompareTimes(text, "2026-03-05 09:00-10:00"), Order::unordered) << text;
+  }
+  EXPECT_EQ(CompareTimes("2026-03-05 22:00-06:00", "2026-03-06", 0), Order::unordered);
+  EXPECT_EQ(CompareTimes("2026-03-05T22:00-06:00", "2026-03-06", 0), Order::greater);
+}
+
 TEST(ValueOrderTest, OrderOfExtremesIsTotal) {
   const std::vector<std::string> cells = {R"("-01.5")",
                                           "0",
