@@ -68,7 +68,7 @@ Task<Status> CopyRange(const BackupTaskContext& context, bool allows_sampling) {
   co_return co_await CheckLock(context);
 }
 
-Task<StatusOr<proto::ErasureRecordList>> CheckErasureRecords(const BackupTaskContext& context) {
+Task<StatusOr<proto::ErasureRecordList>> MakeErasureRecordList(const BackupTaskContext& context) {
   const auto list_records = [](const BackupDirectory& directory, const std::string&) {
     return ListErasureRecords(directory);
   };
@@ -102,7 +102,7 @@ Task<StatusOr<proto::BackupDescriptor>> MakeDescriptor(const BackupTaskContext& 
   }
   if (context.node.topology->HasFeature(kErasureFeature)) {
     CO_ASSIGN_OR_RETURN(*descriptor.mutable_erasure_records(),
-                        co_await CheckErasureRecords(context));
+                        co_await MakeErasureRecordList(context));
   }
   descriptor.set_has_complete_offsets(context.node.topology->HasFeature(kUnrecordedTimesFeature));
   descriptor.set_finish_time_us(context.node.runtime.clock.GetWallTimeUs());
@@ -153,6 +153,8 @@ Task<Status> AbortBackup(const BackupTaskContext& context) {
 StatusOr<proto::BackupSource> DescribeSource(const BackupDirectory& directory, const std::string&) {
   proto::BackupSource source;
   source.set_cluster_id(directory.GetClusterId());
+  ASSIGN_OR_RETURN(const std::vector<std::string> records, ListErasureRecords(directory));
+  source.set_erasure_record_count(records.size());
   ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.ListBackups());
   for (const std::string& name : std::views::reverse(names)) {
     const StatusOr<proto::BackupDescriptor> descriptor = directory.ReadDescriptor(name);
@@ -195,9 +197,8 @@ Task<Status> RunRestoreTask(const BackupTaskContext& context,
   StatusOr<LoadedBackup> backup = co_await RunOnDirectory(context, &LoadBackup);
   if (!backup.ok()) co_return AddMountHint(backup.status());
   // Every node runs this check, because a range may go to one of release 3, which ignores erasures.
-  if (request.kind() == proto::BACKUP_TASK_KIND_CHECK_DESCRIPTOR) {
-    co_return co_await CheckErasureSupport(context);
-  }
+  CO_RETURN_IF_ERROR(co_await CheckErasureRecords(context, request.min_erasure_record_count()));
+  if (request.kind() == proto::BACKUP_TASK_KIND_CHECK_DESCRIPTOR) co_return OkStatus();
   CO_RETURN_IF_ERROR(
       co_await ImportUsedOffsets(context, backup->descriptor, request.allows_other_tzdata()));
   co_return co_await RestoreRange(context, *std::move(backup), request);

@@ -1,7 +1,10 @@
 #include "backup/erasure_restore.h"
 
+#include <algorithm>
+
 #include "backup/recorded_erasures.h"
 #include "common/log.h"
+#include "event/timestamp.h"
 #include "part/row_order.h"
 #include "repair/quarantine_restore.h"
 #include "replica/write/conditional_erasures.h"
@@ -11,6 +14,7 @@ namespace {
 
 // Their parts are selected in one step of the event loop.
 constexpr size_t kErasuresPerBatch = 256;
+constexpr size_t kMaxLoggedErasureCount = 1000;
 
 struct DirectoryErasures {
   std::string rows;
@@ -36,14 +40,18 @@ StatusOr<ReinsertedRows> SelectHarmlessErasures(const std::vector<Candidate>& ca
   return rows;
 }
 
-// This replica checks the stored events, and the writer those that commit later. Returns how many
-// of rows this replica has omitted.
-Task<StatusOr<size_t>> StoreErasures(const BackupTaskContext& context, WriteRouter& router,
-                                     HashRange hash_range, std::span<const RowView> rows) {
+struct CheckedErasures {
+  ReinsertedRows harmless_rows;
+  LogIndex version = 0;  // Of the manifest whose events they do not cover.
+};
+
+Task<StatusOr<CheckedErasures>> CheckErasures(const BackupTaskContext& context,
+                                              HashRange hash_range, std::span<const RowView> rows) {
   proto::ReadOptions options;
   options.set_consistency(proto::CONSISTENCY_STRONG);
   CO_RETURN_IF_ERROR(co_await context.replicas.WaitUntilFresh(hash_range, options));
-  CO_ASSIGN_OR_RETURN(const LogIndex version, context.replicas.GetManifestVersion(hash_range));
+  CheckedErasures checked;
+  CO_ASSIGN_OR_RETURN(checked.version, context.replicas.GetManifestVersion(hash_range));
   std::vector<Candidate> candidates;
   for (const RowView row : rows) {
     const std::optional<Erasure> erasure = ParseErasureRow(row);
@@ -56,16 +64,23 @@ Task<StatusOr<size_t>> StoreErasures(const BackupTaskContext& context, WriteRout
                                                              /*recent_rows=*/nullptr, location));
   }
   auto select = [candidates = std::move(candidates)] { return SelectHarmlessErasures(candidates); };
-  CO_ASSIGN_OR_RETURN(
-      ReinsertedRows selected_rows,
-      co_await RunOnWorker(context.node.runtime.workers, Lane::kBackground, std::move(select)));
-  const size_t omitted_count = rows.size() - selected_rows.GetRowCount();
-  router.SetErasureCheckVersion(version);
+  CO_ASSIGN_OR_RETURN(checked.harmless_rows, co_await RunOnWorker(context.node.runtime.workers,
+                                                                  Lane::kBackground, std::move(select)));
+  co_return checked;
+}
+
+// This replica checks the stored events, and the writer those that commit later. Returns how many
+// of rows this replica has omitted.
+Task<StatusOr<size_t>> StoreErasures(const BackupTaskContext& context, WriteRouter& router,
+                                     HashRange hash_range, std::span<const RowView> rows) {
+  CO_ASSIGN_OR_RETURN(CheckedErasures checked, co_await CheckErasures(context, hash_range, rows));
+  const size_t omitted_count = rows.size() - checked.harmless_rows.GetRowCount();
+  router.SetErasureCheckVersion(checked.version);
   const RowWriter write_rows = [&router](ReinsertedRows batch) {
     return router.WriteRows(std::move(batch.bytes), std::move(batch.order_versions));
   };
-  CO_RETURN_IF_ERROR(
-      co_await InsertRows(context.node.runtime.clock, std::move(selected_rows), write_rows));
+  CO_RETURN_IF_ERROR(co_await InsertRows(context.node.runtime.clock,
+                                         std::move(checked.harmless_rows), write_rows));
   co_return omitted_count;
 }
 
@@ -78,14 +93,46 @@ Status CheckErasureFeature(const BackupTaskContext& context) {
 
 }  // namespace
 
-Task<Status> CheckErasureSupport(const BackupTaskContext& context) {
-  const Status status = CheckErasureFeature(context);
-  if (status.ok()) co_return status;
+Task<Status> CheckErasureRecords(const BackupTaskContext& context, uint64_t min_count) {
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
                       co_await context.worker.RunJob([directory = context.directory] {
                         return ListErasureRecords(directory);
                       }));
-  co_return names.empty() ? OkStatus() : status;
+  if (names.size() < min_count) {
+    co_return MakeError(StatusCode::kFailedPrecondition,
+                        "{} has {} erasure records here, and {} on another node; every node must "
+                        "see the same file system or bucket at this path",
+                        context.directory.GetPath(), names.size(), min_count);
+  }
+  co_return names.empty() ? OkStatus() : CheckErasureFeature(context);
+}
+
+Task<Status> CheckNoEventIsCovered(const BackupTaskContext& context, HashRange hash_range,
+                                   std::string rows) {
+  const std::vector<RowView> all_rows = SplitRows(rows);
+  size_t covering_count = 0;
+  for (std::span<const RowView> rest = all_rows; !rest.empty();) {
+    const auto batch = rest.first(std::min(rest.size(), kErasuresPerBatch));
+    rest = rest.subspan(batch.size());
+    CO_ASSIGN_OR_RETURN(const CheckedErasures checked,
+                        co_await CheckErasures(context, hash_range, batch));
+    const std::vector<RowView> harmless_rows = SplitRows(checked.harmless_rows.bytes);
+    for (const RowView row : batch) {
+      const std::optional<Erasure> erasure = ParseErasureRow(row);
+      if (!erasure || std::ranges::count(harmless_rows, row) > 0) continue;
+      if (++covering_count > kMaxLoggedErasureCount) continue;
+      LogWarning("a recorded erasure covers a stored event",
+                 {{"type", GetErasureKindName(erasure->kind)},
+                  {"shipment_id", erasure->shipment_id},
+                  {"last_time", FormatTimestamp(erasure->time_range.last)}});
+    }
+  }
+  if (covering_count == 0) co_return OkStatus();
+  co_return MakeError(StatusCode::kFailedPrecondition,
+                      "{} records erasures that this cluster lacks, as after a rollback, and a "
+                      "restore would omit the stored events that they cover (erasure_count={}; see "
+                      "this node's log); repeat those erasures, or back up to a new directory",
+                      context.directory.GetPath(), covering_count);
 }
 
 Task<StatusOr<std::shared_ptr<const ErasureSet>>> RestoreErasures(

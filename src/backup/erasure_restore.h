@@ -6,8 +6,14 @@
 
 namespace waybill {
 
-// Fails if the directory has erasures, and the cluster's version has none.
-Task<Status> CheckErasureSupport(const BackupTaskContext& context);
+// Fails if this node sees fewer than min_count erasure records, or sees one in a cluster whose
+// version has no erasures.
+Task<Status> CheckErasureRecords(const BackupTaskContext& context, uint64_t min_count);
+
+// The concatenated rows are erasures within hash_range that the directory has, and the cluster
+// lacks. Fails if one covers a stored event, which a restore of the running backup would omit.
+Task<Status> CheckNoEventIsCovered(const BackupTaskContext& context, HashRange hash_range,
+                                   std::string rows);
 
 // Returns the directory's erasures within hash_range, or null if it has none. With should_store, it
 // first stores each of them that covers no stored event.

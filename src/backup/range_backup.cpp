@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "backup/backup_locks.h"
+#include "backup/erasure_restore.h"
 #include "backup/part_generations.h"
 #include "backup/part_upload.h"
 #include "backup/recorded_erasures.h"
@@ -57,6 +58,7 @@ class RangeBackup {
     CO_RETURN_IF_ERROR(co_await PinSnapshot());
     CO_RETURN_IF_ERROR(co_await SkipIntactParts());
     CO_RETURN_IF_ERROR(co_await CopyQueuedParts());
+    CO_RETURN_IF_ERROR(co_await ReconcileErasures());
     co_return co_await WriteManifest();
   }
 
@@ -300,6 +302,16 @@ class RangeBackup {
     co_return row_count;
   }
 
+  Task<Status> ReconcileErasures() {
+    auto record = [directory = context_.directory, name = context_.name, hash_range = hash_range_,
+                   entries = entries_, nonce = context_.node.runtime.random(),
+                   format_version = context_.node.topology->GetFormats().metadata] {
+      return RecordErasures(directory, name, hash_range, entries, format_version, nonce);
+    };
+    CO_ASSIGN_OR_RETURN(std::string other_rows, co_await context_.worker.RunJob(std::move(record)));
+    co_return co_await CheckNoEventIsCovered(context_, hash_range_, std::move(other_rows));
+  }
+
   Task<Status> WriteManifest() {
     proto::BackupManifest manifest;
     ToProto(hash_range_, manifest.mutable_hash_range());
@@ -319,7 +331,6 @@ class RangeBackup {
          entries = std::move(entries_), nonce = context_.node.runtime.random(),
          format_version =
              context_.node.topology->GetFormats().metadata]() mutable -> StatusOr<uint64_t> {
-      RETURN_IF_ERROR(RecordErasures(directory, name, entries, format_version, nonce));
       // A restore then fills one day after the other, as the merge planner expects. A resumed one
       // inserts where it has attached a part before, so the parts that span days are last.
       std::ranges::stable_sort(entries, {}, [](const BackupEntry& entry) {

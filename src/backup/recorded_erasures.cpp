@@ -1,5 +1,6 @@
 #include "backup/recorded_erasures.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -103,34 +104,40 @@ VisiblePart OpenEntry(const BackupDirectory& directory, const BackupEntry& entry
   return {directory.OpenPart(entry.GetFile()), entry.entry.visible_range};
 }
 
-// Publishes those of the concatenated rows that no intact record has.
-Status RecordNewErasures(const BackupDirectory& directory, std::string_view rows,
-                         uint16_t format_version, RecordPublisher publish) {
-  if (rows.empty()) return OkStatus();
-  const auto compute_hull = [](std::string_view bytes) {
-    HashRange hull = HashRange::MakeEmpty();
-    for (const RowView row : SplitRows(bytes)) hull.Include(row.GetHash());
-    return hull;
-  };
-  FileSystem& file_system = directory.GetFileSystem();
-  RETURN_IF_ERROR(file_system.CreateDirectories(directory.GetPath(kSubdirectory)));
+HashRange ComputeHull(std::string_view rows) {
+  HashRange hull = HashRange::MakeEmpty();
+  for (const RowView row : SplitRows(rows)) hull.Include(row.GetHash());
+  return hull;
+}
 
-  // The erasures of a damaged file are recorded again, if the cluster still has them.
-  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> recorded_keys;
-  const auto add_key = [&recorded_keys](RowView row) {
-    return recorded_keys.emplace(row.GetHash(), row.ComputeDigest()).second;
+// Publishes those of the concatenated rows that no intact record has. Visits the recorded erasures
+// within hash_range, which contains rows, that are not among them.
+Status RecordNewErasures(const BackupDirectory& directory, HashRange hash_range,
+                         std::string_view rows, uint16_t format_version, RecordPublisher publish,
+                         ErasureVisitor visit_other) {
+  const auto get_key = [](RowView row) { return std::pair(row.GetHash(), row.ComputeDigest()); };
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, bool> is_recorded;
+  for (const RowView row : SplitRows(rows)) is_recorded.emplace(get_key(row), false);
+  const auto mark_row = [&](RowView row) {
+    const auto found = is_recorded.find(get_key(row));
+    if (found == is_recorded.end()) return visit_other(row);
+    found->second = true;
   };
-  for (const Status& error : VisitRecordedErasures(directory, compute_hull(rows), {}, add_key)) {
+  // The erasures of a damaged file are recorded again, if the cluster still has them.
+  for (const Status& error : VisitRecordedErasures(directory, hash_range, {}, mark_row)) {
     if (IsAccessError(error)) return error;
   }
+  if (rows.empty()) return OkStatus();
+  FileSystem& file_system = directory.GetFileSystem();
+  RETURN_IF_ERROR(file_system.CreateDirectories(directory.GetPath(kSubdirectory)));
   std::vector<proto::RecordedErasures> records;
   for (const RowView row : SplitRows(rows)) {
-    if (!add_key(row)) continue;
+    if (std::exchange(is_recorded[get_key(row)], true)) continue;
     if (records.empty() || records.back().rows().size() >= kMaxFileBytes) records.emplace_back();
     records.back().mutable_rows()->append(row.GetBytes());
   }
   for (const proto::RecordedErasures& record : records) {
-    const HashRange hull = compute_hull(record.rows());
+    const HashRange hull = ComputeHull(record.rows());
     const std::string bytes = EncodeBackupRecord(record, format_version);
     const std::string file_name = fmt::format("{:016x}-{:016x}-{:016x}.erasures", hull.first,
                                               hull.last, ComputeChecksum(bytes));
@@ -146,17 +153,26 @@ Status AppendPartErasures(const VisiblePart& part, std::string& rows) {
   return VisitPartErasures(part, {}, [&rows](RowView row) { rows += row.GetBytes(); });
 }
 
-Status RecordErasures(const BackupDirectory& directory, std::string_view name,
-                      std::span<const BackupEntry> entries, uint16_t format_version,
-                      uint64_t nonce) {
+StatusOr<std::string> RecordErasures(const BackupDirectory& directory, std::string_view name,
+                                     HashRange hash_range, std::span<const BackupEntry> entries,
+                                     uint16_t format_version, uint64_t nonce) {
   std::string rows;
   for (const BackupEntry& entry : entries) {
     RETURN_IF_ERROR(AppendPartErasures(OpenEntry(directory, entry), rows));
   }
-  return RecordNewErasures(directory, rows, format_version,
-                           [&](const std::string& path, std::string_view bytes) {
-                             return PublishRecord(directory, name, path, bytes, nonce);
-                           });
+  const auto publish = [&](const std::string& path, std::string_view bytes) {
+    return PublishRecord(directory, name, path, bytes, nonce);
+  };
+  const int64_t cutoff_us = entries.empty() ? kNoCutoff : entries.front().cutoff_us;
+  std::string other_rows;
+  const auto add_other = [&](RowView row) {
+    if (ParseErasureRow(row).value_or(Erasure()).time_range.last >= cutoff_us) {
+      other_rows += row.GetBytes();
+    }
+  };
+  RETURN_IF_ERROR(
+      RecordNewErasures(directory, hash_range, rows, format_version, publish, add_other));
+  return other_rows;
 }
 
 Status RecordForeignErasures(const BackupDirectory& directory, std::string_view name,
@@ -169,7 +185,7 @@ Status RecordForeignErasures(const BackupDirectory& directory, std::string_view 
     ASSIGN_OR_RETURN(const auto file, StageRecord(directory, name, path, bytes, nonce));
     return file->PublishFile();
   };
-  const Status status = RecordNewErasures(directory, rows, format_version, publish);
+  const Status status = RecordNewErasures(directory, ComputeHull(rows), rows, format_version, publish, [](RowView) {});
   // A backup or a deletion of the owner has discarded the staged file.
   return absl::IsNotFound(status) ? absl::UnavailableError(status.message()) : status;
 }

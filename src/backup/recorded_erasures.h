@@ -12,12 +12,13 @@
 namespace waybill {
 
 // Records those erasures in the parts of entries that the directory lacks. name is the running
-// backup, which has copied or verified the parts.
-Status RecordErasures(const BackupDirectory& directory, std::string_view name,
-                      std::span<const BackupEntry> entries, uint16_t format_version,
-                      uint64_t nonce);
-// The same for the concatenated rows of a cluster that does not own the directory. It takes no
-// lock, because the owner may be running a backup.
+// backup, which has copied or verified the parts. Returns the concatenated rows of the unexpired
+// recorded erasures within hash_range that the parts lack.
+StatusOr<std::string> RecordErasures(const BackupDirectory& directory, std::string_view name,
+                                     HashRange hash_range, std::span<const BackupEntry> entries,
+                                     uint16_t format_version, uint64_t nonce);
+// Records the concatenated rows of a cluster that does not own the directory. It takes no lock,
+// because the owner may be running a backup.
 Status RecordForeignErasures(const BackupDirectory& directory, std::string_view name,
                              std::string_view rows, uint16_t format_version, uint64_t nonce);
 // Appends the erasures of part to rows, without those of kind kReorder.

@@ -122,6 +122,9 @@ Task<StatusOr<proto::PurgeErasedRowsResponse>> ErasurePurgeService::HandlePurge(
   response = job->progress;
   if (job->wait_time > context_->GetTime() - kMaxProgressDelay) {
     response.set_stall_duration_ms((job->wait_time - job->progress_time) / 1ms);
+    if (!response.activity().empty() && context_->store.GetDiskSpace().IsFull()) {
+      response.add_failures("the disk is full");
+    }
   }
   co_return response;
 }
@@ -187,6 +190,7 @@ Task<Status> ErasurePurgeService::WaitForManifests(Job& job) {
 Task<Status> ErasurePurgeService::WaitForUnlistedParts(Job& job) {
   std::vector<PartId> ids = ListUnlistedParts(*context_);
   co_return co_await RepeatCheck(job, [&] {
+    context_->purge_wait_time = context_->GetTime();
     QuarantineRecoveredParts(*context_, ids);
     const std::vector<PartId> current_ids = ListUnlistedParts(*context_);
     std::erase_if(ids, [&](PartId id) { return !std::ranges::binary_search(current_ids, id); });

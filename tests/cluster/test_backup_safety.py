@@ -55,6 +55,8 @@ def test_restore_names_a_node_that_sees_an_outdated_copy(cluster, tmp_path):
     directory, copy_path, wrapper = tmp_path / "backups", tmp_path / "copy", tmp_path / "wrapper"
     run_operation(cluster, "backup", directory)
     shutil.copytree(directory, copy_path)
+    [old_name] = list_backup_names(directory)
+    cluster.run_command("erase", "S1")
     run_operation(cluster, "backup", directory)
     mount = shlex.join(["mount", "--bind", str(copy_path), str(directory)])
     script = shlex.quote(f'{mount} && exec {shlex.quote(str(BINARY_PATH))} "$@"')
@@ -63,7 +65,8 @@ def test_restore_names_a_node_that_sees_an_outdated_copy(cluster, tmp_path):
     cluster.run_command("local", "stop", "node-0")
     cluster.run_command("local", "start", "node-0", "--binary", wrapper)
     cluster.wait_until_healthy()
-    assert "node-0" in get_failure(cluster, "restore", directory)
+    for names in [], [old_name]:
+        assert "node-0" in get_failure(cluster, "restore", directory, *names)
 
 
 def test_location_with_a_scheme_is_refused(shared_cluster, tmp_path, monkeypatch):

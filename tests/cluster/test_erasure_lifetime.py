@@ -82,6 +82,11 @@ def test_only_a_restored_cluster_records_erasures_in_another_directory(cluster, 
         run_operation(third, "restore", directory)
         assert third.get_api().export_events() == kept_events
 
+    # The source still has those events, which a restore of its next backup would omit.
+    assert "erasures that this cluster lacks" in get_failure(cluster, "backup", directory)
+    cluster.run_command("erase", erased_events[0]["shipment_id"])
+    run_operation(cluster, "backup", directory)
+
 
 def test_restore_beside_a_node_of_release_3_returns_no_erased_event(new_cluster, target, tmp_path):
     source, directory = new_cluster, tmp_path / "backups"

@@ -1,5 +1,7 @@
 #include "coordinator/backup/backup_run.h"
 
+#include <tuple>
+
 #include "coordinator/backup/backup_status.h"
 #include "coordinator/operations/scheduler.h"
 #include "manifest/backup_features.h"
@@ -123,6 +125,7 @@ proto::BackupTaskRequest BackupRun::MakeRequest(proto::BackupTaskKind kind) cons
   request.set_directory(spec_.directory());
   request.set_name(progress_.name());
   request.set_start_version(progress_.start_version());
+  request.set_min_erasure_record_count(progress_.source().erasure_record_count());
   request.set_is_expiry_held(true);
   request.set_allows_other_tzdata(spec_.allows_other_tzdata());
   request.set_tie_order(spec_.tie_order());
@@ -180,13 +183,16 @@ Task<Status> BackupRun::CommitBackup() {
 }
 
 // One node may see an outdated copy of the directory, so the latest backup is the latest that any
-// node sees. That node then fails the check of the descriptor.
+// node sees, and so are the erasures. That node then fails the check of the descriptor.
 Task<StatusOr<proto::BackupTaskResponse>> BackupRun::FindBackup() {
   const auto request = MakeRequest(proto::BACKUP_TASK_KIND_BEGIN_RESTORE);
   CO_ASSIGN_OR_RETURN(auto latest, co_await client_.RunOnAnyNode(request, last_error_));
-  if (!request.name().empty()) co_return latest;
-  const auto keep_latest = [&latest](const proto::BackupTaskResponse& response) {
-    if (response.name() > latest.name()) latest = response;
+  const auto get_rank = [](const proto::BackupTaskResponse& response) {
+    return std::tuple(response.name(), response.has_source(),
+                      response.source().erasure_record_count());
+  };
+  const auto keep_latest = [&](const proto::BackupTaskResponse& response) {
+    if (get_rank(response) > get_rank(latest)) latest = response;
   };
   CO_RETURN_IF_ERROR(co_await client_.RunOnAllNodes(request, kCheckTimeout, keep_latest));
   co_return latest;

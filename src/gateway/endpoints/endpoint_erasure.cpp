@@ -27,10 +27,10 @@ constexpr std::chrono::microseconds kClockTolerance = 1s;
 constexpr uint32_t kTimelinePageSize = 10'000;
 // Both calls of a purge request stay below the default attempt timeout of the command line.
 constexpr Duration kPurgeCallTimeout = 4s;
-// A purge fails once every unfinished node has waited this long without progress. With an absent
-// node it fails in any case, and the others may be waiting for that node.
+// A purge fails once every unfinished node has waited this long without progress. An absent
+// node or a reported failure, such as a full disk, is the likely cause, and shortens that time.
 constexpr Duration kStallTimeout = 5min;
-constexpr Duration kStallTimeoutWithAbsentNode = 20s;
+constexpr Duration kStallTimeoutAfterFailure = 20s;
 constexpr LogMessage kErasureMessage("erasing a shipment", /*is_audit=*/true);
 
 // Reads "from" and "to". The default of "to" is the cluster's time.
@@ -158,7 +158,7 @@ Task<Json> PollPurgeJobs(EndpointCall& call, const proto::PurgeErasedRowsRequest
     for (const std::string& failure : response->failures()) add_item("failures", failure);
   }
   const Duration timeout =
-      report["absent_nodes"].empty() ? kStallTimeout : kStallTimeoutWithAbsentNode;
+      report["absent_nodes"].empty() && report["failures"].empty() ? kStallTimeout : kStallTimeoutAfterFailure;
   if (stall_duration_ms >= uint64_t(timeout / 1ms)) {
     for (Json& item : std::exchange(report["pending"], Json::array())) {
       item["detail"] = fmt::format("no progress for {} s: {}", stall_duration_ms / 1000,

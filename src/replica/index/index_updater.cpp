@@ -157,7 +157,7 @@ bool IndexUpdater::IsBuilt() const {
 // It visits every part, so it is rare.
 void IndexUpdater::ForgetDeletedParts() {
   const TimePoint now = context_.GetTime();
-  if (now < next_cleanup_time_) return;
+  if (now < next_cleanup_time_ && !context_.IsPurgeWaiting()) return;
   next_cleanup_time_ = now + kDelaysPerCleanup * context_.options.index.idle_delay;
   // A stored part may belong to a replica that has yet to load its manifest.
   index_.RemoveParts(
@@ -236,7 +236,9 @@ IndexUpdater::Batch IndexUpdater::SelectBatch() {
           Candidate& candidate = candidates[source->GetInfo().id];
           candidate.part = std::move(source);
           if (candidate.is_due) continue;
+          // A retired source stays on the disk until it is indexed.
           candidate.is_due =
+              (candidate.part != part->stored->part && context_.IsPurgeWaiting()) ||
               is_idle || now - part->listed_time >= schedule_.max_part_age || !is_built;
           due_count += candidate.is_due;
         }

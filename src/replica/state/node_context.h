@@ -61,6 +61,7 @@ struct NodeContext {
   bool is_disk_failed = false;  // According to the node's disk probe.
   bool is_disk_hung = false;    // That probe has timed out.
   Status part_read_result;      // See DiskProbe::GetPartReadResult.
+  TimePoint purge_wait_time = TimePoint::min();  // See IsPurgeWaiting.
   ReplicaCounters counters;
   LogHistory log_history;
   // The replicas with ReplicaReport.has_deferred_entries: local ones, and as the coordinator lists.
@@ -71,6 +72,8 @@ struct NodeContext {
   std::function<void(const ShardState&, const proto::ShardEdit&)> on_edit;
 
   TimePoint GetTime() const { return runtime.clock.GetTime(); }
+  // Whether a purge of erased rows waits for the removal of retired parts, which an index may pin.
+  bool IsPurgeWaiting() const { return purge_wait_time > GetTime() - 1s; }
 };
 
 }  // namespace waybill

@@ -1,4 +1,4 @@
-// The removal of erased bytes beside a split, and beside another removal.
+// The removal of erased bytes beside a split, another removal and an index.
 #include "manifest/log_record.h"
 #include "part/part_writer.h"
 #include "router/erasure_methods.h"
@@ -12,6 +12,13 @@ namespace {
 
 class ErasurePurgeTest : public OperationFixture {
  protected:
+  ErasurePurgeTest()
+      : OperationFixture([](Scenario& scenario) {
+          scenario.node.replica.index.idle_delay = 8s;
+          scenario.node.replica.merge.insert_merge_delay = 100ms;
+          scenario.node.replica.merge.fan_in = 2;
+        }) {}
+
   Task<proto::PurgeErasedRowsResponse> PollJob(const Server& node, uint64_t job_id,
                                                bool should_remove_copies) {
     proto::PurgeErasedRowsRequest request;
@@ -89,6 +96,21 @@ TEST_P(ErasurePurgeTest, ConcurrentJobsReplaceAQuarantineEntryOnce) {
     if (file.name.ends_with(".data")) entry_names.push_back(file.name);
   }
   EXPECT_THAT(entry_names, testing::ElementsAre(testing::Ne("copy.data")));
+}
+
+// It would otherwise keep the inputs of a merge until their output is four idle delays old.
+TEST_P(ErasurePurgeTest, FieldIndexReleasesRetiredParts) {
+  proto::UpdateSettingsRequest request;
+  request.mutable_changes()->mutable_indexed_fields()->add_names("order");
+  ASSERT_EQ(world_.RunTask(coordinators_.Call(kUpdateSettingsMethod, request)).status(),
+            OkStatus());
+  for (uint64_t job_id = 1; job_id <= 4; ++job_id) {
+    RunFor(3s);
+    for (Server* node : ListReplicas(0)) {
+      tasks_.Spawn(FinishJob(*node, job_id, /*should_remove_copies=*/false));
+    }
+    ASSERT_TRUE(world_.RunUntil([&] { return tasks_.IsEmpty(); }, 8s)) << "job " << job_id;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ErasurePurgeTest, testing::Range<uint64_t>(1, 4));
