@@ -20,6 +20,7 @@ constexpr std::string_view kBackupLockSuffix = "-backup";
 // releases take it for no lock, and remove it with the backup's other files.
 constexpr std::string_view kReleaseMarkerSuffix = "-0000000000000000-released";
 constexpr std::string_view kDeletionLockSuffix = "-deletion";
+constexpr std::string_view kFinalizeMarkerName = "FINALIZED";
 constexpr std::string_view kStagedRecordName = "record";
 
 std::string GetBackupLockName(std::string_view name) {
@@ -135,6 +136,11 @@ Status CheckHasNoOtherLock(const BackupDirectory& directory, std::string_view ow
   return OkStatus();
 }
 
+bool HasFinalizeMarker(const BackupDirectory& directory) {
+  const std::string path = directory.GetPath(kFinalizeMarkerName);
+  return directory.GetFileSystem().OpenFile(path, OpenMode::kRead).ok();
+}
+
 // A deletion whose lock is a plain file only checks it, so a paused one still removes a part after
 // its lock is broken. Only part generations make that harmless, which cluster version 3 lacks.
 Status CheckLocksCanBeBroken(const BackupDirectory& directory,
@@ -143,11 +149,7 @@ Status CheckLocksCanBeBroken(const BackupDirectory& directory,
     return IsDeletionLockName(lock.name) && !lock.is_directory;
   });
   if (file_lock == other_locks.end() || IsBucketLocation(directory.GetPath())) return OkStatus();
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, directory.ListBackups());
-  for (const std::string& name : names) {
-    const StatusOr<proto::BackupDescriptor> descriptor = directory.ReadDescriptor(name);
-    if (descriptor.ok() && descriptor->has_complete_offsets()) return OkStatus();
-  }
+  if (HasFinalizeMarker(directory)) return OkStatus();
   return MakeError(StatusCode::kFailedPrecondition,
                    "the deletion with the lock {} began on a full file system, and the directory "
                    "has no backup from after `waybill upgrade finalize`, so it could still remove "
@@ -280,6 +282,11 @@ Status EndBackup(const BackupDirectory& directory, std::string_view name) {
   return ReleaseLocks(directory, {std::string(name)}, [&](std::string_view file_name) {
     return !GetOwnerName(file_name).empty() && GetOwnerName(file_name) <= name;
   });
+}
+
+Status WriteFinalizeMarker(const BackupDirectory& directory) {
+  if (IsBucketLocation(directory.GetPath()) || HasFinalizeMarker(directory)) return OkStatus();
+  return WriteAndSyncFile(directory.GetFileSystem(), directory.GetPath(kFinalizeMarkerName), "");
 }
 
 Status BeginDeletion(const BackupDirectory& directory, uint64_t nonce, bool should_break_locks) {

@@ -33,6 +33,8 @@ Status PublishDescriptor(const BackupDirectory& directory, const std::string& na
 // Removes the lock and the staged files of the backup and of all earlier ones.
 Status EndBackup(const BackupDirectory& directory, std::string_view name);
 
+// Records that the cluster's backups use part generations, so that a deletion may break any lock.
+Status WriteFinalizeMarker(const BackupDirectory& directory);
 // Fails while another lock exists, unless should_break_locks. On success no backup that has not
 // been published yet can be published before EndDeletion.
 Status BeginDeletion(const BackupDirectory& directory, uint64_t nonce, bool should_break_locks);

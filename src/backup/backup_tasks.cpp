@@ -10,6 +10,7 @@
 #include "backup/directory_policy.h"
 #include "backup/erasure_restore.h"
 #include "backup/offset_import.h"
+#include "backup/part_generations.h"
 #include "backup/range_backup.h"
 #include "backup/range_restore.h"
 #include "backup/recorded_erasures.h"
@@ -32,6 +33,15 @@ auto RunOnDirectory(const BackupTaskContext& context, const Function& function) 
   return context.worker.RunJob([directory = context.directory, name = context.name, function] {
     return function(directory, name);
   });
+}
+
+Task<Status> StartBackup(const BackupTaskContext& context) {
+  const auto begin = [has_generations = context.node.topology->HasFeature(kPartGenerationFeature)](
+                         const BackupDirectory& directory, const std::string& name) {
+    RETURN_IF_ERROR(BeginBackup(directory, name));
+    return has_generations ? WriteFinalizeMarker(directory) : OkStatus();
+  };
+  co_return co_await RunOnDirectory(context, begin);
 }
 
 Task<Status> CheckLock(const BackupTaskContext& context) {
@@ -252,7 +262,7 @@ Task<Status> BackupTaskRunner::RunTask(const proto::BackupTaskRequest& request,
   }
   switch (request.kind()) {
     case proto::BACKUP_TASK_KIND_BEGIN_BACKUP:
-      co_return co_await RunOnDirectory(context, &BeginBackup);
+      co_return co_await StartBackup(context);
     case proto::BACKUP_TASK_KIND_CHECK_LOCK:
       co_return co_await CheckLock(context);
     case proto::BACKUP_TASK_KIND_COPY_RANGE:

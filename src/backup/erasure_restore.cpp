@@ -64,8 +64,9 @@ Task<StatusOr<CheckedErasures>> CheckErasures(const BackupTaskContext& context,
                                                              /*recent_rows=*/nullptr, location));
   }
   auto select = [candidates = std::move(candidates)] { return SelectHarmlessErasures(candidates); };
-  CO_ASSIGN_OR_RETURN(checked.harmless_rows, co_await RunOnWorker(context.node.runtime.workers,
-                                                                  Lane::kBackground, std::move(select)));
+  CO_ASSIGN_OR_RETURN(
+      checked.harmless_rows,
+      co_await RunOnWorker(context.node.runtime.workers, Lane::kBackground, std::move(select)));
   co_return checked;
 }
 

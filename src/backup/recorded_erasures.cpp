@@ -185,7 +185,8 @@ Status RecordForeignErasures(const BackupDirectory& directory, std::string_view 
     ASSIGN_OR_RETURN(const auto file, StageRecord(directory, name, path, bytes, nonce));
     return file->PublishFile();
   };
-  const Status status = RecordNewErasures(directory, ComputeHull(rows), rows, format_version, publish, [](RowView) {});
+  const Status status = RecordNewErasures(directory, ComputeHull(rows), rows, format_version,
+                                          publish, [](RowView) {});
   // A backup or a deletion of the owner has discarded the staged file.
   return absl::IsNotFound(status) ? absl::UnavailableError(status.message()) : status;
 }

@@ -7,14 +7,16 @@ import pytest
 
 from harness.backups import get_failure, list_backup_names
 from harness.cluster import reserve_cluster
-from harness.disk_faults import describe_directory, truncate_file
+from harness.disk_faults import describe_directory, list_segment_files, truncate_file
 from harness.erasure import erase_shipments, make_secret_events, retract_events
 from harness.etcd import erase_etcd
 from harness.events import TIME_FORMAT, make_batch
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.operations import run_operation
 from harness.releases import get_previous_binary
 from harness.retention import DAY, get_current_time, make_aged_events, save_merged_events
 from harness.single_shard import NODE_NAMES, list_entries, merge_insert_parts
+from harness.small_disks import fill_disk, reserve_cluster_with_small_disks
 from harness.upgrades import (
     finalize_upgrade,
     replace_binary,
@@ -22,6 +24,7 @@ from harness.upgrades import (
     start_previous_release,
 )
 from harness.waiting import wait_until
+from test_full_disk import SKIP_REASON
 from test_last_copies import lose_parts, wait_for_lost_part
 from test_salvage import save_damaged_part
 
@@ -117,9 +120,8 @@ def test_count_is_uncertain_while_a_part_with_erasures_is_lost(cluster):
     wait_until(lambda: cluster.get_api().save_events(make_batch(1))["inserted"], "an exact count")
 
 
-def test_accept_loss_keeps_the_erasures_that_a_replica_has_loaded(new_cluster):
-    cluster = new_cluster
-    cluster.bring_up("--shards", 1)
+def lose_erasures(cluster):
+    """Truncate every copy of the parts with erasures, and return the events that are not erased."""
     api = cluster.get_api()
     erased_events, kept_events = make_secret_events(3), make_secret_events(3)
     # Its tier is higher than that of the erasures, so no merge applies them.
@@ -134,10 +136,33 @@ def test_accept_loss_keeps_the_erasures_that_a_replica_has_loaded(new_cluster):
         wait_until(path.exists, f"a copy on {name}")
         truncate_file(path, 0)
     cluster.run_command("verify", expected_exit_code=1)
+    return kept_events[1:]
+
+
+def accept_lost_erasures(cluster):
+    """Return the remaining events of the shipments of lose_erasures."""
     wait_for_lost_part(cluster)
     report = cluster.run_json_command("accept-loss", "--shard=1", "--yes")
     assert any(part.get("has_erasures") for part in report["parts"])
-    assert [event for event in api.export_events() if "description" in event] == kept_events[1:]
+    return [event for event in cluster.get_api().export_events() if "description" in event]
+
+
+def test_accept_loss_keeps_the_erasures_that_a_replica_has_loaded(cluster):
+    kept_events = lose_erasures(cluster)
+    assert accept_lost_erasures(cluster) == kept_events
+
+
+@mark_known_issue("no disk and no process has the erasures any more")
+def test_accept_loss_keeps_the_erasures_after_a_restart(cluster):
+    kept_events = lose_erasures(cluster)
+    cluster.run_command("local", "stop", *NODE_NAMES)
+    for name in NODE_NAMES:
+        for path in list_segment_files(cluster.get_data_directory(name)):
+            path.unlink()
+    cluster.start_processes(*NODE_NAMES)
+    events = accept_lost_erasures(cluster)
+    with expect_known_issue():
+        assert events == kept_events
 
 
 def test_purge_names_a_node_that_has_missed_a_recovery(cluster):
@@ -181,3 +206,18 @@ def test_purge_fails_if_it_waits_for_absent_nodes(cluster):
     report = wait_until(poll_purge, "the end of the purge")
     assert [item["node"] for item in report["absent_nodes"]] == ["node-1", "node-2"]
     assert "no progress" in report["failures"][0]["detail"]
+
+
+@pytest.mark.soak
+@pytest.mark.skipif(SKIP_REASON is not None, reason=str(SKIP_REASON))
+def test_purge_names_a_full_disk(tmp_path):
+    with reserve_cluster_with_small_disks(tmp_path, ["node-2"]) as cluster:
+        cluster.bring_up("--shards", 1)
+        # No space that the node can free holds their rewritten part.
+        events = make_aged_events(1500, DAY, random_byte_count=8000)
+        save_merged_events(cluster, events)
+        fill_disk(cluster, "node-2")
+        command = "erase", events[0]["shipment_id"], "--wait"
+        assert (
+            "node-2: the disk is full" in cluster.run_command(*command, expected_exit_code=1).stderr
+        )

@@ -157,8 +157,9 @@ Task<Json> PollPurgeJobs(EndpointCall& call, const proto::PurgeErasedRowsRequest
     }
     for (const std::string& failure : response->failures()) add_item("failures", failure);
   }
-  const Duration timeout =
-      report["absent_nodes"].empty() && report["failures"].empty() ? kStallTimeout : kStallTimeoutAfterFailure;
+  const Duration timeout = report["absent_nodes"].empty() && report["failures"].empty()
+                               ? kStallTimeout
+                               : kStallTimeoutAfterFailure;
   if (stall_duration_ms >= uint64_t(timeout / 1ms)) {
     for (Json& item : std::exchange(report["pending"], Json::array())) {
       item["detail"] = fmt::format("no progress for {} s: {}", stall_duration_ms / 1000,

@@ -237,9 +237,9 @@ IndexUpdater::Batch IndexUpdater::SelectBatch() {
           candidate.part = std::move(source);
           if (candidate.is_due) continue;
           // A retired source stays on the disk until it is indexed.
-          candidate.is_due =
-              (candidate.part != part->stored->part && context_.IsPurgeWaiting()) ||
-              is_idle || now - part->listed_time >= schedule_.max_part_age || !is_built;
+          candidate.is_due = (candidate.part != part->stored->part && context_.IsPurgeWaiting()) ||
+                             is_idle || now - part->listed_time >= schedule_.max_part_age ||
+                             !is_built;
           due_count += candidate.is_due;
         }
       }

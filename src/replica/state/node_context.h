@@ -58,9 +58,9 @@ struct NodeContext {
   // A manifest from before this record may lack acknowledged rows although it is confirmed. Set by
   // LogWitness.
   LogIndex min_trusted_index = 0;
-  bool is_disk_failed = false;  // According to the node's disk probe.
-  bool is_disk_hung = false;    // That probe has timed out.
-  Status part_read_result;      // See DiskProbe::GetPartReadResult.
+  bool is_disk_failed = false;                   // According to the node's disk probe.
+  bool is_disk_hung = false;                     // That probe has timed out.
+  Status part_read_result;                       // See DiskProbe::GetPartReadResult.
   TimePoint purge_wait_time = TimePoint::min();  // See IsPurgeWaiting.
   ReplicaCounters counters;
   LogHistory log_history;

@@ -259,13 +259,10 @@ TEST_F(BackupDeletionTest, NeedsNoBlockForItsLock) {
 }
 
 TEST_F(BackupDeletionTest, BreaksAPlainFileLockOnlyAfterTheFinalize) {
-  ASSERT_EQ(BeginBackup(directory_, kThirdName), OkStatus());
-  proto::BackupDescriptor descriptor = WriteManifests(kThirdName, {});
   disk_.OverwriteFile(directory_.GetPath("locks", "0000000000000007-deletion"), "");
   EXPECT_THAT(DeleteBackups(directory_, {.should_break_locks = true}).status(),
               IsError(StatusCode::kFailedPrecondition, "finalize"));
-  descriptor.set_has_complete_offsets(true);
-  ASSERT_EQ(PublishBackup(kThirdName, descriptor), OkStatus());
+  ASSERT_EQ(WriteFinalizeMarker(directory_), OkStatus());
   EXPECT_EQ(DeleteBackups(directory_, {.should_break_locks = true}).status(), OkStatus());
   EXPECT_THAT(ListLocks(directory_).value(), IsEmpty());
 }
