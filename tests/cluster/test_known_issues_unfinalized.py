@@ -60,10 +60,9 @@ def test_unfinalized_resumed_restore_declares_its_uncertain_duplicates(cluster, 
         start_previous_release(source, "--shards", 1)
         source.get_api().save_events(EVENTS)
         run_operation(source, "backup", source_directory)
-    operation_id = start_slow_restore(cluster, source_directory, EVENTS[::10])
+    operation_id = start_slow_restore(cluster, source_directory)
     restart_nodes(cluster)
     set_settings(cluster, max_transfer_rate="100MiB/s")
     counts = wait_for_operation(cluster, operation_id)["restore"]
-    new_count = len(EVENTS) - len(EVENTS[::10])
     with expect_known_issue():
-        assert new_count <= counts["inserted"] + counts.get("uncertain_duplicates", 0)
+        assert len(EVENTS) <= counts["inserted"] + counts.get("uncertain_duplicates", 0)

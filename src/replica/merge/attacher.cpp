@@ -18,6 +18,8 @@ constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kMinTransferTimeout = 10s;
 // A part shares the donor's rate with the other parts in transit, for each of two peers.
 constexpr uint64_t kTransferTimeFactor = 16;
+// For the attaches that wait behind each other, all of which must fit into the lease.
+constexpr Duration kMaxYieldDuration = 750ms;
 constexpr Duration kJournalSyncTimeout = 10s;
 
 }  // namespace
@@ -42,6 +44,8 @@ Task<> Attacher::RunAttach(std::shared_ptr<AttachSource> source, StagedParts sta
   if (commit.ok()) {
     while (source->is_committing) co_await source->commit_ended.Wait();
     source->is_committing = true;
+    co_await YieldToWriter(*source);
+    source->last_commit_time = context_.GetTime();
     outcome = co_await CommitParts(*source, staged, *std::move(commit));
     source->is_committing = false;
     source->commit_ended.NotifyAll();
@@ -100,6 +104,15 @@ Task<StatusOr<proto::CommitRequest>> Attacher::CollectHolders(const AttachSource
     }
     co_await SleepUntil(clock, round_time + kRetryDelay);
   }
+}
+
+// An attach replaces the head, so the insert in flight loses. Its writer needs a sync and a commit
+// without another attach.
+Task<> Attacher::YieldToWriter(const AttachSource& source) {
+  if (peers_.GetLastWriteTime() < source.last_commit_time) co_return;
+  co_await state_.GetChangeSignal().WaitUntil(
+      context_.runtime.clock, context_.GetTime() + kMaxYieldDuration,
+      [this] { return state_.GetManifest().GetHead().GetCreator() != 0 || state_.IsRetired(); });
 }
 
 Task<Attacher::Result> Attacher::CommitParts(AttachSource& source, const StagedParts& staged,

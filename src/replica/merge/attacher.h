@@ -27,6 +27,7 @@ struct AttachSource {
   // Once it returns true, an attach that waits for its peers fails.
   std::function<bool()> should_stop;
   bool is_committing = false;
+  TimePoint last_commit_time = TimePoint::max();  // When the last commit was sent.
   Signal commit_ended;
 };
 
@@ -53,6 +54,7 @@ class Attacher {
   // Returns a commit with the parts, their holders and its max_version.
   Task<StatusOr<proto::CommitRequest>> CollectHolders(const AttachSource& source,
                                                       const std::vector<PartInfo>& parts);
+  Task<> YieldToWriter(const AttachSource& source);
   Task<Result> CommitParts(AttachSource& source, const StagedParts& staged,
                            proto::CommitRequest commit);
   // Succeeds once two journals have the attaches of the current version.

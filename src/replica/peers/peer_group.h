@@ -100,6 +100,7 @@ class PeerGroup {
 
   // An idle shard has few heartbeats, so call it for each part and commit.
   void RecordWrite();
+  TimePoint GetLastWriteTime() const { return write_time_; }
   // Call it when a gateway has given up on the writer, node_id. On an idle shard, it returns once
   // that replica has answered or counts as unreachable; a busy one knows already.
   Task<> CheckSuspectedWriter(NodeId node_id);

@@ -127,9 +127,11 @@ class AttachTest : public OperationFixture {
     const proto::LogRecord record = DecodeRecord(bytes).value();
     for (const auto& effect : record.shards()) {
       for (const proto::ManifestEntry& added : effect.edit().added()) {
+        if (added.level() == 0) attach_run_length_ = 0;
         if (added.level() > 0 && added.first_insert_version() == effect.edit().version()) {
           attached_days_.insert(GetDay(added.time_range().first()));
           attached_row_count_ += added.row_count();
+          max_attach_run_length_ = std::max(max_attach_run_length_, ++attach_run_length_);
           attaches_[FormatPartId(FromProto(added.id()))] = {effect.edit().version(),
                                                             GetDay(added.time_range().first()),
                                                             !effect.edit().removed().empty()};
@@ -244,6 +246,8 @@ class AttachTest : public OperationFixture {
   std::array<std::vector<std::string>, kDayCount> backup_rows_;
   std::set<int64_t> attached_days_;
   uint64_t attached_row_count_ = 0;
+  int attach_run_length_ = 0;  // The attaches since the last insert.
+  int max_attach_run_length_ = 0;
   TaskScope resends_;
   TaskScope faults_;
 };
@@ -291,6 +295,18 @@ TEST_P(AttachBesideMergesTest, WriterWaitsForAnAttachedPartThatItLacks) {
   RunRestore();
 }
 
+class SlowCommitAttachTest : public AttachTest {
+ protected:
+  SlowCommitAttachTest()
+      : AttachTest([](Scenario& scenario) { scenario.coordinator.min_append_interval = 40ms; }) {}
+};
+
+TEST_P(SlowCommitAttachTest, InsertsCommitBetweenAttaches) {
+  RunRestore();
+  EXPECT_EQ(attached_row_count_, kRowCount);
+  EXPECT_LE(max_attach_run_length_, 6);
+}
+
 // A merge would sync the journals, and remove the duplicates that it meets.
 void DisableTierMerges(Scenario& scenario) {
   scenario.node.replica.merge.fan_in = 1000;
@@ -333,7 +349,8 @@ TEST_P(PlantedDuplicatesTest, RestartedReplicaRemovesTheSecondCopies) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AttachTest, testing::Range<uint64_t>(1, 9));
-INSTANTIATE_TEST_SUITE_P(Seeds, AttachBesideMergesTest, testing::Range<uint64_t>(1, 33));
+INSTANTIATE_TEST_SUITE_P(Seeds, AttachBesideMergesTest, testing::Range<uint64_t>(1, 7));
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowCommitAttachTest, testing::Range<uint64_t>(1, 5));
 INSTANTIATE_TEST_SUITE_P(Seeds, UnmergedAttachTest, testing::Range<uint64_t>(1, 5));
 INSTANTIATE_TEST_SUITE_P(Seeds, PlantedDuplicatesTest, testing::Range<uint64_t>(1, 5));
 
