@@ -104,7 +104,6 @@ class ConditionReader {
           "it in a list; to match a member, name it as FIELD.MEMBER)",
           QuoteText(name));
     }
-    if (value.IsNull()) return OkStatus();
     if (is_lower ? condition.has_lower() : condition.has_upper()) {
       return MakeError(StatusCode::kInvalidArgument, "{} is a second {} bound", name,
                        is_lower ? "lower" : "upper");

@@ -90,6 +90,7 @@ def test_null_member_selects_no_default(api):
         ("/v1/keys", {"role": "read", "fields": None}),
         ("/v1/operations", {"kind": "rebalance", "dry_run": None}),
         ("/v1/query", {"where": None}),
+        ("/v1/query", {"where": {"weight_kg": {"gte": 1, "lt": None}}}),
     ]:
         assert "null" in api.run_query(path, members).parse_error(400)["message"]
     assert api.get_latest(ids, token=None) == {ids[0]: event}
