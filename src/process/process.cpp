@@ -101,7 +101,7 @@ StatusOr<ChildDescriptors> OpenChildDescriptors(const std::string& log_path) {
 [[noreturn]] void ExecuteChild(const SpawnOptions& options, const ChildDescriptors& descriptors,
                                char* const* arguments, char* const* environment, pid_t parent_pid) {
   if (options.should_exit_with_parent) {
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    prctl(PR_SET_PDEATHSIG, options.parent_exit_signal);
     if (getppid() != parent_pid) _exit(kExecFailureExitCode);
   }
   close(descriptors.barrier_writer.Get());

@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <csignal>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -43,6 +44,7 @@ struct SpawnOptions {
   std::string pid_path;        // May be empty.
   // Whether the kernel kills the process when the calling thread exits.
   bool should_exit_with_parent = false;
+  int parent_exit_signal = SIGKILL;
 };
 
 // Starts a process in the caller's session. The program runs only once the pid file names it, so

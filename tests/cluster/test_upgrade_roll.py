@@ -1,15 +1,18 @@
 """`waybill upgrade roll`, with a command that restarts the processes of a local cluster."""
 
 import contextlib
+import fcntl
+import os
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
-from harness.commands import BINARY_PATH
+from harness.commands import BINARY_PATH, run_waybill, start_waybill
 from harness.events import make_batch
 from harness.load import run_load
-from harness.releases import get_previous_binary
+from harness.releases import get_previous_binary, get_release_binary
 from harness.upgrades import list_outdated_processes, start_previous_release
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
@@ -31,9 +34,11 @@ class RestartScript:
             echo "stop $1 $2" >> restarts.log
             '{BINARY_PATH}' local stop "$1" --dir '{cluster.directory}'
             [ ! -e "fail-$1" ] || exit 7
-            if rm "pause-$1" 2>/dev/null; then kill -STOP $PPID; touch paused; fi
+            run_pid=$(cut -d ' ' -f 4 /proc/$PPID/stat)  # The parent of its supervisor.
+            if rm "pause-$1" 2>/dev/null; then kill -STOP $run_pid; touch paused; fi
             if [ -e "block-$1" ]; then touch blocked; exec sleep 100; fi
-            '{BINARY_PATH}' local start "$1" --dir '{cluster.directory}' --binary "$(cat binary)"
+            '{BINARY_PATH}' local start "$1" --dir '{cluster.directory}' \\
+              --binary "$(cat "binary-$1" 2>/dev/null || cat binary)"
             echo "start $1 $2" >> restarts.log
         """)
         command = f"exec sh {directory}/restart.sh {{name}} {{role}}"
@@ -126,8 +131,11 @@ def test_paused_and_killed_runs_leave_each_shard_two_replicas(cluster, tmp_path)
     assert {name for _, name, role in log if role == "node"} == nodes.keys()
 
 
-def test_rollback_after_a_halt_restarts_the_finished_processes_too(script, tmp_path):
+@pytest.mark.parametrize("lacks_package", [False, True])
+def test_rollback_after_a_halt_restarts_the_finished_processes_too(script, tmp_path, lacks_package):
     (tmp_path / "fail-node-1").touch()
+    if lacks_package:
+        (tmp_path / "binary-node-0").write_text(str(get_previous_binary()))
     result = script.run_roll(expected_exit_code=1)
     assert "the command for node-1: its exit code is 7" in result.stderr
     script.take_log()
@@ -139,6 +147,63 @@ def test_rollback_after_a_halt_restarts_the_finished_processes_too(script, tmp_p
     assert len(set(names)) == len(names) == PROCESS_COUNT
     processes = script.cluster.run_json_command("upgrade", "status")["processes"]
     assert {process["binary_version"][0] for process in processes} == {"3"}
+
+
+def test_run_skips_nothing_without_a_new_release_and_fails_with_two(new_cluster, tmp_path):
+    new_cluster.bring_up("--shards", 1)
+    script = RestartScript(new_cluster, tmp_path)
+    (tmp_path / "fail-etcd-0").touch()
+    script.run_roll(expected_exit_code=1)
+    script.take_log()
+    (tmp_path / "fail-etcd-0").unlink()
+    (tmp_path / "binary-node-2").write_text(str(get_release_binary(4)))
+    assert "node-2 runs 4.0.0" in script.run_roll(expected_exit_code=1).stderr
+    assert len(set(script.take_stopped_names())) == PROCESS_COUNT
+
+
+def test_command_does_not_outlive_its_run_or_start_without_its_permit(new_cluster, tmp_path):
+    new_cluster.bring_up("--shards", 1)
+    pid_path = tmp_path / "pids"
+    pid_path.touch()
+    command = f"sh -c 'echo $$ >> {pid_path}; exec sleep 500' && echo {{name}}"
+    arguments = "upgrade", "roll", "--exec", command, "--dir", new_cluster.directory
+
+    def wait_for_commands(count):
+        wait_until(lambda: len(pid_path.read_text().split()) == count, "the command's start")
+        return int(pid_path.read_text().split()[-1])
+
+    def has_ended(pid):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            return " Z " in Path(f"/proc/{pid}/stat").read_text()
+        return True
+
+    result = run_waybill(*arguments, "--wait-timeout=3", expected_exit_code=1)
+    assert "has not ended" in result.stderr
+    wait_until(lambda: has_ended(wait_for_commands(1)), "the end of the timed-out command")
+
+    # A full pipe holds the run between its write to etcd and its command.
+    read_end, write_end = os.pipe()
+    os.write(write_end, b"\n" * fcntl.fcntl(write_end, fcntl.F_GETPIPE_SZ))
+    with (
+        open(read_end) as errors,
+        subprocess.Popen([BINARY_PATH, *arguments], stderr=write_end) as paused_run,
+        contextlib.ExitStack() as stack,
+    ):
+        stack.callback(paused_run.kill)
+        os.close(write_end)
+        call_path = Path(f"/proc/{paused_run.pid}/syscall")
+        wait_until(lambda: call_path.read_text().split()[1:2] == ["0x2"], "a write to stderr")
+        paused_run.send_signal(signal.SIGSTOP)
+        with start_waybill(tmp_path / "roll", *arguments) as later_run:
+            pid = wait_for_commands(2)
+            later_run.process.kill()
+            wait_until(lambda: has_ended(pid), "the end of the killed run's command")
+        paused_run.send_signal(signal.SIGCONT)
+        while errors.readline() == "\n":
+            pass
+        wait_until(lambda: paused_run.poll() or pid_path.read_text().count("\n") > 2, "its end")
+        assert pid_path.read_text().count("\n") == 2
+        assert "permit has expired" in errors.read()
 
 
 def test_command_without_a_name_is_refused(cluster):

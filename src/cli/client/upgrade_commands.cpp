@@ -95,6 +95,22 @@ std::string FormatUpgradeStatus(const Json& status) {
   return FormatTable(rows) + '\n' + FormatClusterVersion(status) + FormatUpgradeProgress(status);
 }
 
+// A machine that lacks the package restarts with its previous binary.
+Status CheckSingleRelease(const proto::Topology& topology) {
+  const proto::Process* first = nullptr;
+  for (const proto::Process& process : topology.processes()) {
+    if (process.role() == proto::ROLE_REMOVED) continue;
+    if (first == nullptr) first = &process;
+    if (process.binary_version() == first->binary_version()) continue;
+    return MakeError(StatusCode::kFailedPrecondition,
+                     "every process has restarted, but {} runs {} and {} runs {}; install one "
+                     "package on every machine, and run the command again",
+                     first->name(), first->binary_version(), process.name(),
+                     process.binary_version());
+  }
+  return OkStatus();
+}
+
 std::string FormatFinalizeResult(const Json& result) {
   const size_t unconfirmed_count = GetArray(result, "unconfirmed_nodes").size();
   if (unconfirmed_count == 0) return FormatClusterVersion(result);
@@ -139,7 +155,7 @@ Status RunUpgradeRoll(const UpgradeOptions& options, OutputFormat format) {
   ASSIGN_OR_RETURN(const proto::Topology topology, RunRollingRestart(*fleet, options.restart));
   const Json status = RenderUpgradeStatus(topology);
   format == OutputFormat::kJson ? PrintJson(status) : PrintText(FormatUpgradeStatus(status));
-  return OkStatus();
+  return CheckSingleRelease(topology);
 }
 
 Status RunUpgradeFinalize(const UpgradeOptions& options, OutputFormat format) {

@@ -75,8 +75,9 @@ class LocalFleet final : public Fleet {
     return processes;
   }
 
+  // The directory's lock excludes every other run, however long this one pauses.
   Status RestartBatch(const FleetBatch& batch, LogIndex topology_version,
-                      ReadinessOptions readiness) override {
+                      absl::Time /*start_deadline*/, ReadinessOptions readiness) override {
     std::vector<std::string> names;
     for (const FleetProcess& process : batch) names.push_back(process.name);
     ASSIGN_OR_RETURN(ProcessList processes, cluster_->SelectByName(names));

@@ -14,6 +14,29 @@
 namespace waybill {
 namespace {
 
+constexpr Duration kSupervisorStopTimeout = 10s;
+
+// Runs the command $1 unless the time $2 has passed, which a pause of this process cannot hide from
+// a new one. At SIGTERM it kills the command's descendants too. A process group would take the
+// terminal from ssh and sudo, and include the servers that the command has started.
+constexpr char kSupervisorScript[] = R"sh(
+kill_tree() {
+  kill -STOP "$1"
+  for path in $(grep -l "^PPid:.$1\$" /proc/[0-9]*/status); do
+    path=${path%/status}
+    kill_tree "${path#/proc/}"
+  done
+  kill -KILL "$1"
+}
+trap 'trap "" HUP INT TERM; [ -z "$!" ] || kill_tree "$!" 2>/dev/null; exit 1' HUP INT TERM
+if [ "$(date +%s)" -ge "$2" ]; then
+  echo "the command is not started, because this run's permit has expired" >&2
+  exit 1
+fi
+/bin/sh -c "$1" &
+wait "$!"
+)sh";
+
 std::string QuoteShellWord(std::string_view text) {
   return fmt::format("'{}'", absl::StrReplaceAll(std::string(text), {{"'", R"('\'')"}}));
 }
@@ -46,12 +69,12 @@ class CommandFleet final : public Fleet {
     return processes;
   }
 
-  Status RestartBatch(const FleetBatch& batch, LogIndex topology_version,
+  Status RestartBatch(const FleetBatch& batch, LogIndex topology_version, absl::Time start_deadline,
                       ReadinessOptions readiness) override {
     std::vector<ProcessHandle> commands;
     Status status;
     for (const FleetProcess& process : batch) {
-      const StatusOr<ProcessHandle> command = StartCommand(process);
+      const StatusOr<ProcessHandle> command = StartCommand(process, start_deadline);
       status.Update(command.status());
       if (!command.ok()) break;
       commands.push_back(*command);
@@ -66,26 +89,33 @@ class CommandFleet final : public Fleet {
   }
 
  private:
-  StatusOr<ProcessHandle> StartCommand(const FleetProcess& process) const {
+  StatusOr<ProcessHandle> StartCommand(const FleetProcess& process,
+                                       absl::Time start_deadline) const {
     const std::string name = QuoteShellWord(process.name);
     const std::string role = QuoteShellWord(GetRoleName(process.role));
     return SpawnProcess(
         {.executable_path = "/bin/sh",
-         .arguments = {"-c", absl::StrReplaceAll(command_, {{"{name}", name}, {"{role}", role}})},
+         .arguments = {"-c", kSupervisorScript, "sh",
+                       absl::StrReplaceAll(command_, {{"{name}", name}, {"{role}", role}}),
+                       fmt::to_string(absl::ToUnixSeconds(start_deadline))},
          .environment = GetEnvironment(),
          .working_directory = ".",
          .output_descriptor = STDERR_FILENO,
-         .should_exit_with_parent = true});
+         .should_exit_with_parent = true,
+         .parent_exit_signal = SIGTERM});
   }
 
   static Status FinishCommand(const ProcessHandle& command, Duration timeout) {
     const bool has_timed_out = !command.IsStopped();
-    RETURN_IF_ERROR(command.SendSignal(SIGKILL));
+    RETURN_IF_ERROR(StopProcesses({&command, 1}, kSupervisorStopTimeout));
     int wait_status = 0;
     TEMP_FAILURE_RETRY(waitpid(command.pid, &wait_status, 0));
     if (has_timed_out) {
-      return MakeError(StatusCode::kDeadlineExceeded, "it has not ended after {} s",
-                       timeout / 1.0s);
+      return MakeError(
+          StatusCode::kDeadlineExceeded,
+          "it has not ended after {} s, and was killed; make sure that it no longer runs "
+          "on another machine, as through ssh, before you continue",
+          timeout / 1.0s);
     }
     if (wait_status == 0) return OkStatus();
     return WIFEXITED(wait_status)

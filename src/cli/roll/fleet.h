@@ -1,6 +1,8 @@
 // The processes that a rolling restart replaces, and the means to restart them.
 #pragma once
 
+#include <absl/time/time.h>
+
 #include <optional>
 #include <string>
 #include <vector>
@@ -42,8 +44,9 @@ class Fleet {
   // Fails if the restart cannot continue. Omits removed processes.
   virtual StatusOr<FleetBatch> ListProcesses(const proto::ClusterStatusResponse& status) = 0;
   // Ends the step. Returns once each of batch serves in a run that began after topology_version.
+  // After start_deadline another run may have the permit, so no restart may start then.
   virtual Status RestartBatch(const FleetBatch& batch, LogIndex topology_version,
-                              ReadinessOptions readiness) = 0;
+                              absl::Time start_deadline, ReadinessOptions readiness) = 0;
   // As StopRequest::is_single_machine.
   virtual bool IsSingleMachine() const = 0;
 };

@@ -1,5 +1,6 @@
 #include "cli/roll/roll_permit.h"
 
+#include <absl/time/clock.h>
 #include <fmt/ranges.h>
 #include <unistd.h>
 
@@ -117,7 +118,10 @@ Status RollPermit::StoreProgress(const RollProgress& progress) {
 Status RollPermit::UpdateRecord(const std::function<Status(Record&)>& change) {
   const std::scoped_lock lock(mutex_);
   if (endpoints_.empty()) return absl::UnavailableError("the status lists no etcd member");
-  return RunTaskWithTls(tls_, SwapRecord, endpoints_, tls_, change);
+  const absl::Time start_time = absl::Now();
+  RETURN_IF_ERROR(RunTaskWithTls(tls_, SwapRecord, endpoints_, tls_, change));
+  expiry_time_us_ = absl::ToUnixMicros(start_time + absl::FromChrono(kRenewalTimeout));
+  return OkStatus();
 }
 
 Status RollPermit::UpdateOwnRecord(const std::function<void(Record&)>& change) {

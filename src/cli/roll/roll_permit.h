@@ -2,6 +2,9 @@
 // journal/rolling-restart.md.
 #pragma once
 
+#include <absl/time/time.h>
+
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -22,7 +25,7 @@ struct RollProgress {
   std::string target;           // Fleet::DescribeTarget.
   std::string binary_version;   // With which the restarted processes have registered.
   std::set<std::string> batch;  // These may be down, so a later run restarts them first.
-  std::set<std::string> done;
+  std::set<std::string> done;   // Their restart has changed their release to binary_version.
 };
 
 class RollPermit {
@@ -41,6 +44,8 @@ class RollPermit {
   StatusOr<RollProgress> TryAcquire();
   // Fails with kFailedPrecondition if another run has taken the permit.
   Status StoreProgress(const RollProgress& progress);
+  // No other run has the permit before this time. The wall clock also counts a suspension.
+  absl::Time GetExpiryTime() const { return absl::FromUnixMicros(expiry_time_us_); }
 
  private:
   using Record = proto::RollRecord;
@@ -56,6 +61,7 @@ class RollPermit {
   std::shared_ptr<TlsContext> tls_;
   uint64_t observed_sequence_ = 0;  // Of another run's record, since observation_time_.
   std::chrono::steady_clock::time_point observation_time_;
+  std::atomic<int64_t> expiry_time_us_ = 0;
   std::jthread renewer_;
 };
 

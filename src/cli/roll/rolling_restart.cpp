@@ -39,6 +39,18 @@ bool HasCommonShard(const Topology& topology, const FleetProcess& left, const Fl
   });
 }
 
+// That with which a node or a coordinator has last registered.
+std::string FindBinaryVersion(const proto::ClusterStatusResponse& status,
+                              const FleetProcess& process) {
+  for (const proto::Process& logged : status.topology().processes()) {
+    if (logged.rpc_address() == process.rpc_address && logged.name() == process.name &&
+        logged.role() != proto::ROLE_REMOVED) {
+      return logged.binary_version();
+    }
+  }
+  return "";
+}
+
 Task<StatusOr<std::vector<std::string>>> FetchStopObstacles(Runtime& runtime,
                                                             proto::ClusterStatusResponse status,
                                                             StopRequest request) {
@@ -134,7 +146,10 @@ class RollingRestart {
   bool IsPending(const FleetProcess& process) const {
     const std::string key = process.GetKey();
     if (restarted_keys_.contains(key)) return false;
-    return !process.is_current.value_or(progress_.done.contains(key));
+    return !process.is_current.value_or(
+        progress_.done.contains(key) &&
+        (process.role == ProcessRole::kEtcd ||
+         FindBinaryVersion(status_, process) == progress_.binary_version));
   }
 
   // Processes that may serve nothing come first, since the others may depend on them. The appender
@@ -195,18 +210,16 @@ class RollingRestart {
 
   Status RestartBatch(const FleetBatch& batch) {
     PrintDiagnostic(EscapeText(fmt::format("Restarting {}", fmt::join(ListNames(batch), ", "))));
-    if (const Status status = fleet_.RestartBatch(batch, status_.topology().version(), readiness_);
+    if (const Status status = fleet_.RestartBatch(batch, status_.topology().version(),
+                                                  permit_.GetExpiryTime(), readiness_);
         !status.ok()) {
       PrintDiagnostic("The rolling restart has halted. The same command continues it.");
       return status;
     }
-    const FleetProcess& first = batch.front();
-    if (first.role != ProcessRole::kEtcd) RETURN_IF_ERROR(RecordBinaryVersion(first));
-    for (const FleetProcess& process : batch) {
-      restarted_keys_.insert(process.GetKey());
-      progress_.done.insert(process.GetKey());
-    }
-    if (first.role == ProcessRole::kNode) {
+    const proto::ClusterStatusResponse old_status = status_;
+    RETURN_IF_ERROR(FetchStatus());
+    for (const FleetProcess& process : batch) RecordRestart(process, old_status);
+    if (batch.front().role == ProcessRole::kNode) {
       has_restarted_node_ = true;
     } else {
       // Outlasts the backoff of the coordinators' connections to an etcd member.
@@ -215,17 +228,18 @@ class RollingRestart {
     return OkStatus();
   }
 
-  // One command may restart into another binary than in an earlier run, as for a rollback.
-  Status RecordBinaryVersion(const FleetProcess& process) {
-    RETURN_IF_ERROR(FetchStatus());
-    for (const proto::Process& logged : status_.topology().processes()) {
-      if (logged.rpc_address() != process.rpc_address || logged.name() != process.name) continue;
-      if (std::exchange(progress_.binary_version, logged.binary_version()) !=
-          logged.binary_version()) {
-        progress_.done = restarted_keys_;
-      }
+  // One command may start another binary than in an earlier run, as for a rollback. So a later run
+  // skips a process only if its release shows which binary it has got.
+  void RecordRestart(const FleetProcess& process, const proto::ClusterStatusResponse& old_status) {
+    restarted_keys_.insert(process.GetKey());
+    // An etcd member registers no release, and counts as the coordinators before it do.
+    bool is_done = !progress_.done.empty();
+    if (process.role != ProcessRole::kEtcd) {
+      const std::string version = FindBinaryVersion(status_, process);
+      if (std::exchange(progress_.binary_version, version) != version) progress_.done.clear();
+      is_done = version != FindBinaryVersion(old_status, process);
     }
-    return OkStatus();
+    if (is_done) progress_.done.insert(process.GetKey());
   }
 
   Fleet& fleet_;
