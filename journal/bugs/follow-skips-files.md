@@ -10,6 +10,6 @@ Found by independent model testers.
   warning. A finished file's position moved past its cut line. Nothing opened new files while batches waited.
 - **Fix.** See [followed-file-identity.md](../followed-file-identity.md): it skips only text with the size and checksum of sent
   text, and reports a gap if text that it has seen and not finished is in no file.
-- **Cost.** A restart reads the live file up to its position, and a rotation reads the rotated file once more. A lasting range of NUL
+- **Cost.** A restart reads the live file up to its position twice, and a rotation reads the rotated file once more. A lasting range of NUL
   bytes delays the later lines by 10 to 20 s. Unread files stay open during an outage, and keep their disk space. A gap gives exit code 1.
 - **Test.** `FollowedLogModelTest`, `FollowedLogTest`, and `test_ingest_follow.py`.

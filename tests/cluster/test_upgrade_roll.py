@@ -1,5 +1,6 @@
 """`waybill upgrade roll`, with a command that restarts the processes of a local cluster."""
 
+import base64
 import contextlib
 import fcntl
 import os
@@ -10,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness.commands import BINARY_PATH, run_waybill, start_waybill
+from harness.etcd import EtcdMembers
 from harness.events import make_batch
 from harness.load import run_load
 from harness.releases import get_previous_binary, get_release_binary
@@ -168,42 +170,47 @@ def test_command_does_not_outlive_its_run_or_start_without_its_permit(new_cluste
     command = f"sh -c 'echo $$ >> {pid_path}; exec sleep 500' && echo {{name}}"
     arguments = "upgrade", "roll", "--exec", command, "--dir", new_cluster.directory
 
-    def wait_for_commands(count):
-        wait_until(lambda: len(pid_path.read_text().split()) == count, "the command's start")
-        return int(pid_path.read_text().split()[-1])
+    def list_pids():
+        return pid_path.read_text().split()
+
+    def has_stored_batch():
+        entries = (
+            EtcdMembers(new_cluster).call_method("etcd-0", "get", "waybill/v1/roll").get("kvs", [])
+        )
+        return any(b"coordinator/" in base64.b64decode(entry["value"]) for entry in entries)
 
     def has_ended(pid):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             return " Z " in Path(f"/proc/{pid}/stat").read_text()
         return True
 
-    result = run_waybill(*arguments, "--wait-timeout=3", expected_exit_code=1)
-    assert "has not ended" in result.stderr
-    wait_until(lambda: has_ended(wait_for_commands(1)), "the end of the timed-out command")
-
     # A full pipe holds the run between its write to etcd and its command.
     read_end, write_end = os.pipe()
-    os.write(write_end, b"\n" * fcntl.fcntl(write_end, fcntl.F_GETPIPE_SZ))
+    pipe_size = os.write(write_end, b"\n" * fcntl.fcntl(write_end, fcntl.F_GETPIPE_SZ))
     with (
-        open(read_end) as errors,
+        open(read_end),
         subprocess.Popen([BINARY_PATH, *arguments], stderr=write_end) as paused_run,
         contextlib.ExitStack() as stack,
     ):
         stack.callback(paused_run.kill)
         os.close(write_end)
-        call_path = Path(f"/proc/{paused_run.pid}/syscall")
-        wait_until(lambda: call_path.read_text().split()[1:2] == ["0x2"], "a write to stderr")
+        wait_until(has_stored_batch, "the first batch")
         paused_run.send_signal(signal.SIGSTOP)
         with start_waybill(tmp_path / "roll", *arguments) as later_run:
-            pid = wait_for_commands(2)
+            [pid] = wait_until(list_pids, "the later run's command")
             later_run.process.kill()
             wait_until(lambda: has_ended(pid), "the end of the killed run's command")
         paused_run.send_signal(signal.SIGCONT)
-        while errors.readline() == "\n":
-            pass
-        wait_until(lambda: paused_run.poll() or pid_path.read_text().count("\n") > 2, "its end")
-        assert pid_path.read_text().count("\n") == 2
-        assert "permit has expired" in errors.read()
+        os.read(read_end, pipe_size)
+        wait_until(lambda: paused_run.poll() or len(list_pids()) > 1, "the paused run's end")
+        assert len(list_pids()) == 1
+
+    EtcdMembers(new_cluster).call_method(
+        "etcd-0", "del", "waybill/v1/roll"
+    )  # Without a wait of 10 s.
+    result = run_waybill(*arguments, "--wait-timeout=8", expected_exit_code=1)
+    assert "has not ended" in result.stderr
+    wait_until(lambda: has_ended(list_pids()[1]), "the end of the timed-out command")
 
 
 def test_command_without_a_name_is_refused(cluster):

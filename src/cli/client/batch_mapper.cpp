@@ -214,8 +214,10 @@ Status BatchMapper::AppendValue(const FieldMapping& field, const PayloadNode& ev
       return OkStatus();
     }
     ASSIGN_OR_RETURN(const std::string_view part, TranslateValue(field, path, *value));
-    // A node checks only the joined id, in which a damaged part looks like text.
-    if (is_join && dialect_.should_check_ids && IsIdField(FindEventField(field.name))) {
+    // A node checks only the joined id, in which a damaged part looks like text. An event_id
+    // groups nothing, and its parts may be any values of the event.
+    if (is_join && dialect_.should_check_ids && IsIdField(FindEventField(field.name)) &&
+        field.name != "event_id") {
       RETURN_IF_ERROR(CheckIdSpelling(part));
     }
     field.AppendPart(part, text);

@@ -1,6 +1,8 @@
 // What `waybill ingest --follow` has sent and has yet to send, and its file.
 #pragma once
 
+#include <absl/time/time.h>
+
 #include <optional>
 #include <string>
 #include <vector>
@@ -44,6 +46,9 @@ struct FollowedFile {
   bool has_record = false;  // seen_text is more than a CSV header, which other files share.
   bool is_live = false;     // It had the followed name when it was last seen.
   bool was_live = false;
+  bool has_split_line = false;  // Its writer has been seen to write a part of a line.
+  // It is rotated, sent to its end and unchanged, and only lacks the evidence of a lease.
+  bool is_idle = false;
   bool follows_gap = false;  // So its first line may be the rest of one.
   LastLine last_line = LastLine::kWhole;
   // seen_text is all of it, and is sent or rejected. Or its gap has been reported.
@@ -55,6 +60,8 @@ struct FollowCheckpoint {
   std::string file_name;  // Without its directory, which may be mounted elsewhere next time.
   std::vector<FollowedFile> files;
   FollowPosition last_position;  // Its format and header apply to a new file that has none.
+  // When release 4.0 has written the file, if it has.
+  std::optional<absl::Time> old_release_time;
 
   bool operator==(const FollowCheckpoint&) const = default;
 };

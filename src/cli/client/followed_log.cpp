@@ -218,7 +218,10 @@ class FollowedLog final : public BatchStream {
     if (!has_record) return batch;
     if (absl::IsDataLoss(batch->event_error)) ReportNulRange(batch->positions.GetOrigin(0).line);
     if (std::exchange(is_first_line_suspect_, false)) {
-      batch->event_error = MakeSuspectLineError();
+      // The head may have had NUL bytes, which the line has since replaced.
+      if (batch->format == BatchFormat::kCsv || !IsJsonObject(batch->GetRecordText(0))) {
+        batch->event_error = MakeSuspectLineError();
+      }
       reader_->SetMaxEventCount(max_event_count_);
     }
     return batch;

@@ -1,5 +1,7 @@
 #include "cli/client/log_directory.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <filesystem>
 
@@ -23,6 +25,26 @@ bool HasRecord(std::string_view head) {
   head = RemoveByteOrderMark(head);
   return head.starts_with('{') ||
          head.find_first_not_of("\r\n", head.find_first_of("\r\n")) != std::string_view::npos;
+}
+
+// shred writes random bytes, of which one in nine is a control character and half are not ASCII, or
+// repeats three bytes. No UTF-8 log with a whole line looks like either.
+bool IsShredPattern(const LogFile& file) {
+  const std::string_view head = file.GetHead();
+  const size_t control_count = std::ranges::count_if(head, [](unsigned char byte) {
+    return byte > 0 && byte < ' ' && byte != '\t' && byte != '\n' && byte != '\r';
+  });
+  const size_t ascii_count = std::ranges::count_if(head, absl::ascii_isascii);
+  if (control_count > head.size() / 64 && ascii_count < head.size() * 3 / 4) {
+    return !ValidateUtf8(head).ok();
+  }
+  if (head.empty()) return file.GetStatus().st_size > 0;  // The pattern is NUL.
+  // The first byte of each sector may differ.
+  constexpr size_t kMinSampleSize = 16;
+  const std::string_view sample = head.substr(1, 511);
+  return sample.size() >= kMinSampleSize && sample.starts_with(sample.substr(3)) &&
+         head.find_first_of("\r\n") == std::string_view::npos &&
+         file.GetTail().find_first_of("\r\n") == std::string::npos;
 }
 
 // NUL bytes may yet be overwritten, and fewer than four bytes may start a compressed file.
@@ -52,25 +74,33 @@ Status LogDirectory::SkipRotatedFiles() {
   ASSIGN_OR_RETURN(const std::vector<ListedFile> listing, ListRotatedFiles(path_));
   for (const ListedFile& listed : listing) {
     ASSIGN_OR_RETURN(const std::optional<LogFile> file, OpenIfPresent(listed.path));
-    if (!file || FindOpenFile(file->GetStatus())) continue;
-    ASSIGN_OR_RETURN(const std::string head, ReadTextHead(*file));
-    TrackedFile& tracked = *files_.emplace_back(std::make_shared<TrackedFile>());
-    tracked.seen_text = file->IsCompressed()
-                            ? MakeHeadOnlyPrefix(head)
-                            : MakeLogPrefix(file->GetSize(), head, file->GetTail());
-    tracked.is_finished = true;
-    tracked.stamp = file->ComputeStamp();
+    if (file && !FindOpenFile(file->GetStatus())) RETURN_IF_ERROR(SkipFile(*file));
   }
   return OkStatus();
 }
 
-StatusOr<std::vector<std::string>> LogDirectory::RestoreFiles(
-    const std::vector<FollowedFile>& files) {
-  for (const FollowedFile& file : files) {
+Status LogDirectory::SkipFile(const LogFile& file) {
+  ASSIGN_OR_RETURN(const std::string head, ReadTextHead(file));
+  TrackedFile& tracked = *files_.emplace_back(std::make_shared<TrackedFile>());
+  tracked.id = file.ReadId();
+  tracked.seen_text = file.IsCompressed() ? MakeHeadOnlyPrefix(head)
+                                          : MakeLogPrefix(file.GetSize(), head, file.GetTail());
+  tracked.is_finished = true;
+  // Only the stamp identifies a compressed file here, so it must survive a copy.
+  tracked.stamp =
+      file.IsCompressed() && HasRecord(head) ? file.ComputeContentStamp() : file.ComputeStamp();
+  return OkStatus();
+}
+
+StatusOr<std::vector<std::string>> LogDirectory::RestoreFiles(const FollowCheckpoint& checkpoint) {
+  for (const FollowedFile& file : checkpoint.files) {
     files_.push_back(std::make_shared<TrackedFile>(TrackedFile{file}));
   }
   std::vector<std::string> gaps;
-  RETURN_IF_ERROR(RestoreCompressedFiles());
+  if (checkpoint.old_release_time) {
+    RETURN_IF_ERROR(RestoreCompressedFiles());
+    RETURN_IF_ERROR(SkipFilesUnknownToOldRelease(*checkpoint.old_release_time));
+  }
   RETURN_IF_ERROR(ScanFiles().status());
   RETURN_IF_ERROR(OpenRenamedFiles(gaps));
   return gaps;
@@ -92,7 +122,7 @@ Status LogDirectory::RestoreCompressedFiles() {
     if (!file) continue;
     ASSIGN_OR_RETURN(const std::string head, ReadTextHead(*file));
     stamps.emplace(MakeHeadOnlyPrefix(head).head_hash,
-                   file->IsCompressed() ? file->ComputeStamp() : 0);
+                   file->IsCompressed() ? file->ComputeContentStamp() : 0);
   }
   for (const SharedTrackedFile& file : files_) {
     const uint64_t head_hash = file->seen_text.head_hash;
@@ -107,9 +137,32 @@ Status LogDirectory::RestoreCompressedFiles() {
   return OkStatus();
 }
 
+// Release 4.0 has no position for a file whose name it does not list. If that is older than its
+// checkpoint and than every unfinished file, it has been sent or precedes the first start.
+Status LogDirectory::SkipFilesUnknownToOldRelease(absl::Time checkpoint_time) {
+  ASSIGN_OR_RETURN(const std::vector<ListedFile> listing, ListRotatedFiles(path_));
+  absl::Time end_time = checkpoint_time;
+  for (const ListedFile& listed : listing) {
+    ASSIGN_OR_RETURN(const std::optional<LogFile> file, OpenIfPresent(listed.path));
+    if (!file) continue;
+    ASSIGN_OR_RETURN(const std::string head, ReadTextHead(*file));
+    if (std::ranges::any_of(files_, [&](const SharedTrackedFile& other) {
+          return other->IsMissing() && other->seen_text.MatchesHead(head);
+        })) {
+      end_time = std::min(end_time, GetModificationTime(file->GetStatus()));
+    }
+  }
+  for (const ListedFile& listed : listing) {
+    if (listed.has_suffix_name) continue;
+    ASSIGN_OR_RETURN(const std::optional<LogFile> file, OpenIfPresent(listed.path));
+    if (file && GetModificationTime(file->GetStatus()) < end_time) RETURN_IF_ERROR(SkipFile(*file));
+  }
+  return OkStatus();
+}
+
 // Finds the unfinished files that have been renamed to anything else during a stop.
 Status LogDirectory::OpenRenamedFiles(std::vector<std::string>& gaps) {
-  ASSIGN_OR_RETURN(const std::vector<ListedFile> listing, ListSiblingFiles(path_));
+  ASSIGN_OR_RETURN(const std::vector<ListedFile> listing, ListOtherFiles(path_));
   std::vector<const ListedFile*> renamed_files;
   for (const ListedFile& listed : listing) {
     const auto missing = std::ranges::find_if(files_, [&](const SharedTrackedFile& file) {
@@ -178,6 +231,17 @@ Status LogDirectory::AddFile(LogFile file, std::string path) {
   return OkStatus();
 }
 
+// logrotate's shred overwrites a rotated file before it deletes it.
+Status LogDirectory::AddRotatedFile(LogFile file, std::string path) {
+  const LogFileId id = file.ReadId();
+  const bool is_shredded =
+      !file.IsCompressed() && IsShredPattern(file) &&
+      std::ranges::any_of(files_, [&](const SharedTrackedFile& other) {
+        return other->id == id && (other->seen_text.size > 0 || other->PrecedesFirstStart());
+      });
+  return is_shredded ? SkipFile(file) : AddFile(std::move(file), std::move(path));
+}
+
 StatusOr<bool> LogDirectory::UpdateFile(TrackedFile& tracked,
                                         const std::shared_ptr<const LogFile>& file) {
   const FollowEnvironment::Time now = environment_.GetTime();
@@ -200,7 +264,10 @@ StatusOr<bool> LogDirectory::UpdateFile(TrackedFile& tracked,
     tracked.seen_text = text;
     tracked.has_record = HasRecord(head);
   }
-  if (has_changed) tracked.change_time = now;
+  if (has_changed) {
+    tracked.change_time = now;
+    tracked.is_idle = false;
+  }
   if (!file->IsCompressed() && (!tracked.file || now - tracked.sample_time >= kNulRangeTimeout)) {
     tracked.settled_size = std::exchange(tracked.sampled_size, file->GetSize());
     tracked.sample_time = now;
@@ -216,7 +283,7 @@ Status LogDirectory::UpdateOpenFiles() {
     ASSIGN_OR_RETURN(LogFile reopened, tracked->file->Reopen());
     const auto file = std::make_shared<LogFile>(std::move(reopened));
     ASSIGN_OR_RETURN(const bool is_intact, UpdateFile(*tracked, file));
-    if (!is_intact) RETURN_IF_ERROR(AddFile(std::move(*file), tracked->path));
+    if (!is_intact) RETURN_IF_ERROR(AddRotatedFile(std::move(*file), tracked->path));
   }
   return OkStatus();
 }
@@ -233,11 +300,19 @@ Status LogDirectory::OpenLiveFile() {
   SharedTrackedFile tracked = FindOpenFile(file->GetStatus());
   ASSIGN_OR_RETURN(const bool is_intact, tracked ? UpdateFile(*tracked, file) : false);
   if (!is_intact) {
+    // The rest of a line passes over an empty file.
+    const auto previous =
+        std::ranges::find_if(files_.rbegin(), files_.rend(), &TrackedFile::was_live);
+    const bool follows_gap =
+        previous != files_.rend() && (*previous)->follows_gap && (*previous)->seen_text.size == 0;
     RETURN_IF_ERROR(AddFile(std::move(*file), path_));
     tracked = files_.back();
+    tracked->follows_gap = follows_gap;
   }
   tracked->is_live = tracked->was_live = true;
   tracked->path = path_;
+  const std::string& tail = tracked->file->GetTail();
+  tracked->has_split_line |= !tail.empty() && tail.back() != '\n' && tail.back() != '\r';
   live_file_ = std::move(tracked);
   return OkStatus();
 }
@@ -250,7 +325,7 @@ Status LogDirectory::OpenRotatedFiles(const std::vector<ListedFile>& listing) {
   const auto old_versions = std::exchange(finished_versions_, {});
   const auto old_outputs = std::exchange(compressor_outputs_, {});
   present_stamps_.clear();
-  for (const auto& [path, status] : listing) {
+  for (const auto& [path, status, has_suffix_name] : listing) {
     if (const SharedTrackedFile tracked = FindOpenFile(status)) {
       if (tracked != live_file_) tracked->path = path;
       continue;
@@ -272,11 +347,13 @@ Status LogDirectory::OpenRotatedFiles(const std::vector<ListedFile>& listing) {
     }
     ASSIGN_OR_RETURN(std::optional<LogFile> file, OpenIfPresent(path));
     if (!file || FindOpenFile(file->GetStatus())) continue;
-    if (const uint64_t stamp = file->ComputeStamp(); finished_stamps.contains(stamp)) {
+    uint64_t stamp = file->ComputeStamp();
+    if (!finished_stamps.contains(stamp)) stamp = file->ComputeContentStamp();
+    if (finished_stamps.contains(stamp)) {
       finished_versions_[GetLogFileVersion(file->GetStatus())] = stamp;
       present_stamps_.insert(stamp);
     } else {
-      RETURN_IF_ERROR(AddFile(*std::move(file), path));
+      RETURN_IF_ERROR(AddRotatedFile(*std::move(file), path));
     }
   }
   return OkStatus();

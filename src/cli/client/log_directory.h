@@ -63,7 +63,7 @@ class LogDirectory {
   // Call one of these first. The first finishes the rotated files without reading them.
   Status SkipRotatedFiles();
   // Returns a description of each file that may be a rotation, and is not read.
-  StatusOr<std::vector<std::string>> RestoreFiles(const std::vector<FollowedFile>& files);
+  StatusOr<std::vector<std::string>> RestoreFiles(const FollowCheckpoint& checkpoint);
 
   // Opens the new files, and updates the others. Returns false if a rotation has overlapped it, so
   // that it may have missed one.
@@ -83,7 +83,9 @@ class LogDirectory {
                       std::chrono::seconds duration) const;
 
  private:
+  Status SkipFile(const LogFile& file);
   Status AddFile(LogFile file, std::string path);
+  Status AddRotatedFile(LogFile file, std::string path);
   // Makes tracked missing if file lacks the text that it has had. Returns whether it has that text.
   StatusOr<bool> UpdateFile(TrackedFile& tracked, const std::shared_ptr<const LogFile>& file);
   Status UpdateOpenFiles();
@@ -91,6 +93,7 @@ class LogDirectory {
   Status OpenRotatedFiles(const std::vector<ListedFile>& listing);
   SharedTrackedFile FindOpenFile(const struct stat& status) const;
   Status RestoreCompressedFiles();
+  Status SkipFilesUnknownToOldRelease(absl::Time checkpoint_time);
   Status OpenRenamedFiles(std::vector<std::string>& gaps);
 
   std::string path_;

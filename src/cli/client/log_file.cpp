@@ -109,6 +109,10 @@ uint64_t LogFile::ComputeStamp() const {
   return ComputeChecksum(text, ComputeChecksum(head_)) | 1;
 }
 
+uint64_t LogFile::ComputeContentStamp() const {
+  return ComputeChecksum(tail_, ComputeChecksum(head_, size_)) | 1;
+}
+
 Status LogFile::ReadBytes(uint64_t offset, size_t max_size, std::string& output) const {
   const size_t old_size = output.size();
   output.resize(old_size + max_size);

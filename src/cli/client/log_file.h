@@ -52,6 +52,8 @@ class LogFile {
   const std::string& GetTail() const { return tail_; }
   // A hash of those three and the modification time, which a rename keeps. It is not 0.
   uint64_t ComputeStamp() const;
+  // The same without the time, which a copy may lack. The tail of a compressed file has a checksum.
+  uint64_t ComputeContentStamp() const;
 
   // These read the present bytes. Appends up to max_size of them to output.
   Status ReadBytes(uint64_t offset, size_t max_size, std::string& output) const;

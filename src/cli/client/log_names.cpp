@@ -54,21 +54,25 @@ bool IsOlderTag(const std::string& tag, const std::string& other_tag) {
   return tag.size() != other_tag.size() ? tag.size() > other_tag.size() : tag > other_tag;
 }
 
-StatusOr<std::vector<ListedFile>> ListFiles(const path& followed_path, bool lists_all_names) {
+StatusOr<std::vector<ListedFile>> ListFiles(const path& followed_path, bool lists_other_names) {
   std::vector<std::pair<std::string, ListedFile>> tagged_files;
-  for (const path& name : ListLinkTargets(followed_path)) {
+  const std::vector<path> names = ListLinkTargets(followed_path);
+  for (const path& name : names) {
     const path directory = name.parent_path();
     const std::unique_ptr<DIR, int (*)(DIR*)> listing(opendir((directory / ".").c_str()), closedir);
     if (!listing && errno == ENOENT && name != followed_path) continue;
     if (!listing) return MakeSystemError("list", "the directory of " + name.string());
     const path live_name = name.filename();
     while (const dirent* const entry = readdir(listing.get())) {
-      const std::optional<std::string> tag =
-          lists_all_names ? "" : FindRotationTag(entry->d_name, live_name);
-      if (!tag) continue;
+      const std::optional<std::string> tag = FindRotationTag(entry->d_name, live_name);
+      const auto is_rotation_of = [&](const path& other) {
+        return other.parent_path() == directory && FindRotationTag(entry->d_name, other.filename());
+      };
+      if (lists_other_names ? std::ranges::any_of(names, is_rotation_of) : !tag) continue;
       ListedFile file{directory / entry->d_name};
+      file.has_suffix_name = file.path.starts_with(followed_path.string());
       if (stat(file.path.c_str(), &file.status) != 0 || !S_ISREG(file.status.st_mode)) continue;
-      tagged_files.emplace_back(*tag, std::move(file));
+      tagged_files.emplace_back(tag.value_or(""), std::move(file));
     }
   }
   std::ranges::sort(tagged_files, [](const auto& left, const auto& right) {
@@ -77,18 +81,21 @@ StatusOr<std::vector<ListedFile>> ListFiles(const path& followed_path, bool list
   });
   std::vector<ListedFile> files;
   files.reserve(tagged_files.size());
-  for (auto& [tag, file] : tagged_files) files.push_back(std::move(file));
+  for (auto& [tag, file] : tagged_files) {
+    // A link and its target may share a directory.
+    if (files.empty() || files.back().path != file.path) files.push_back(std::move(file));
+  }
   return files;
 }
 
 }  // namespace
 
 StatusOr<std::vector<ListedFile>> ListRotatedFiles(const std::string& path) {
-  return ListFiles(path, /*lists_all_names=*/false);
+  return ListFiles(path, /*lists_other_names=*/false);
 }
 
-StatusOr<std::vector<ListedFile>> ListSiblingFiles(const std::string& path) {
-  return ListFiles(path, /*lists_all_names=*/true);
+StatusOr<std::vector<ListedFile>> ListOtherFiles(const std::string& path) {
+  return ListFiles(path, /*lists_other_names=*/true);
 }
 
 std::string RemoveCompressionExtension(const std::string& path) {

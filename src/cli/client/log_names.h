@@ -13,6 +13,7 @@ namespace waybill {
 struct ListedFile {
   std::string path;
   struct stat status{};
+  bool has_suffix_name = false;  // It is the followed path with a suffix. 4.0 lists only those.
 };
 
 // Returns the regular files beside path, and beside each target if it is a symbolic link, whose
@@ -20,8 +21,8 @@ struct ListedFile {
 // extension. Either may end with ".gz" or ".zst". As far as the names show, the oldest is first.
 StatusOr<std::vector<ListedFile>> ListRotatedFiles(const std::string& path);
 
-// Returns all regular files in those directories.
-StatusOr<std::vector<ListedFile>> ListSiblingFiles(const std::string& path);
+// Returns the regular files with any other name in those directories.
+StatusOr<std::vector<ListedFile>> ListOtherFiles(const std::string& path);
 
 // Returns path without ".gz" or ".zst".
 std::string RemoveCompressionExtension(const std::string& path);

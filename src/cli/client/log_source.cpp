@@ -1,5 +1,7 @@
 #include "cli/client/log_source.h"
 
+#include "event/event_limits.h"
+
 namespace waybill {
 namespace {
 
@@ -53,6 +55,12 @@ StatusOr<LogCursor::ReadResult> LogCursor::ReadPlainText() {
     ASSIGN_OR_RETURN(const bool is_intact, file_->HasEnds(prefix));
     if (!is_intact) return ReadResult::kChanged;
   }
+  // Equal heads and tails must not join the start of a line with the rest of another.
+  const std::string_view line = GetText().substr(text_.find_last_of("\r\n") + 1, kMaxEventSize);
+  std::string present_line;
+  RETURN_IF_ERROR(
+      file_->ReadBytes(sent_.size + (line.data() - text_.data()), line.size(), present_line));
+  if (present_line != line) return ReadResult::kChanged;
   read_.AppendBytes(bytes);
   if (read_.size >= seen_text_.size) seen_text_ = {};
   text_ += bytes;

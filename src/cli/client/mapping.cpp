@@ -168,8 +168,9 @@ bool IsMappedTime(const FieldMapping& field, const std::vector<TimeFormat>& form
     field.AppendPart(field.TranslateText(field.paths[index], cells[index]).value_or(""), text);
   }
   if (formats.empty()) return IsTimeCell(text);
-  return std::ranges::any_of(
-      formats, [&](const TimeFormat& format) { return format.ConvertTime(text).has_value(); });
+  return std::ranges::any_of(formats, [&](const TimeFormat& format) {
+    return IsTimeCell(format.ConvertTime(text).value_or(""));
+  });
 }
 
 }  // namespace

@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::chrono::seconds kCompletionDelay(1);
 constexpr std::chrono::seconds kCompletionDelayWithoutLease(5);
+constexpr std::chrono::seconds kScanFailureTimeout(10);
 
 // Keeps some of the latest positions, which bound what is sent again from a shorter copy.
 void AddEarlierPosition(TrackedFile& tracked, const FollowPosition& position) {
@@ -25,6 +26,7 @@ void AddEarlierPosition(TrackedFile& tracked, const FollowPosition& position) {
 // tracked has all the text that missing has had. Whether it has the sent text is verified later.
 void InheritProgress(TrackedFile& tracked, const TrackedFile& missing) {
   tracked.was_live |= missing.was_live;
+  tracked.has_split_line |= missing.has_split_line;
   tracked.follows_gap |= missing.follows_gap;
   if (!tracked.is_finished && missing.seen_text.size > tracked.seen_text.size) {
     tracked.seen_text = missing.seen_text;
@@ -49,7 +51,7 @@ Status RotationTracker::Resume(const FollowCheckpoint& checkpoint) {
                      checkpoint.file_name, file_name);
   }
   last_position_ = checkpoint.last_position;
-  ASSIGN_OR_RETURN(gaps_, directory_.RestoreFiles(checkpoint.files));
+  ASSIGN_OR_RETURN(gaps_, directory_.RestoreFiles(checkpoint));
   return OkStatus();
 }
 
@@ -63,7 +65,18 @@ FollowCheckpoint RotationTracker::MakeCheckpoint() const {
 }
 
 StatusOr<std::optional<RotationTracker::Selection>> RotationTracker::SelectFile() {
-  ASSIGN_OR_RETURN(const bool is_consistent, directory_.ScanFiles());
+  const StatusOr<bool> scan_result = directory_.ScanFiles();
+  // logrotate creates a file before it sets its owner and mode.
+  if (scan_result.ok()) {
+    scan_failure_time_.reset();
+  } else if (!scan_failure_time_) {
+    scan_failure_time_ = environment_.GetTime();
+  }
+  if (scan_failure_time_ && environment_.GetTime() - *scan_failure_time_ < kScanFailureTimeout) {
+    wait_cause_ = GetMessage(scan_result.status());
+    return std::nullopt;
+  }
+  ASSIGN_OR_RETURN(const bool is_consistent, scan_result);
   const SharedTrackedFile& live = directory_.GetLiveFile();
   wait_cause_ = live ? "" : directory_.GetPath() + " does not exist yet";
   if (!is_consistent) return std::nullopt;
@@ -149,7 +162,15 @@ StatusOr<RotationTracker::Action> RotationTracker::ExamineRotatedFile(const Sele
   // Later files wait too, to keep the order of ties.
   if (IsBeingCompressed(tracked)) return Action::kWait;
   ASSIGN_OR_RETURN(const bool is_copy, SkipCopyOfLiveFile(tracked, selection.is_complete));
-  if (is_copy || tracked.exhausted_state == selection.state) return Action::kSkip;
+  if (is_copy) return Action::kSkip;
+  if (tracked.exhausted_state == selection.state ||
+      (file.GetSize() == 0 && !selection.is_complete)) {
+    tracked.is_idle =
+        tracked.position.prefix.size == file.GetSize() &&
+        environment_.GetTime() - tracked.change_time >= kCompletionDelayWithoutLease &&
+        !environment_.HasWriter(file.GetDescriptor());
+    return Action::kSkip;
+  }
   // While a file grows, only its head and tail show that it is the same. So it is verified again
   // before it is finished.
   if (!tracked.verified_state || (!is_verified && selection.is_complete) ||
@@ -283,10 +304,18 @@ StatusOr<bool> RotationTracker::AccountForMissingFiles() {
     bool has_text = false;
     for (auto heir = heirs.begin(); heir != heirs.end() && !has_text; ++heir) {
       ASSIGN_OR_RETURN(has_text, HasTextOf(**heir, *missing));
-      if (has_text) InheritProgress(**heir, *missing);
+      if (!has_text) continue;
+      InheritProgress(**heir, *missing);
+      // copytruncate loses what is written after its copy, which may end within a line.
+      if (missing->has_split_line && live && live->id == missing->id && *heir != live) {
+        MarkUnfinishedFilesAfterGap();
+      }
     }
     if (has_text) {
       std::erase(files, missing);
+    } else if (missing->is_idle) {
+      missing->is_finished = true;
+      missing->seen_text = {};
     } else if (has_compressor) {
       is_accounted = false;
     } else if (live) {  // Otherwise the file system may not be mounted yet.
@@ -313,7 +342,7 @@ StatusOr<bool> RotationTracker::HasTextOf(const TrackedFile& tracked,
   const LogPrefix& sent_text = missing.position.prefix;
   if (!tracked.file->IsCompressed()) {
     ASSIGN_OR_RETURN(const bool has_ends, tracked.file->HasEnds(text));
-    if (!has_ends || tracked.id == missing.id) return has_ends;
+    if (!has_ends) return false;
     ASSIGN_OR_RETURN(const LogTextScan scan, ScanLogText(*tracked.file, {sent_text.size}));
     return scan.StartsWith(sent_text);
   }
@@ -330,8 +359,13 @@ void RotationTracker::ReportGap(TrackedFile& missing) {
   missing.is_finished = true;
   missing.seen_text = {};
   missing.last_line = LastLine::kWhole;
-  for (const SharedTrackedFile& file : directory_.GetFiles())
+  MarkUnfinishedFilesAfterGap();
+}
+
+void RotationTracker::MarkUnfinishedFilesAfterGap() {
+  for (const SharedTrackedFile& file : directory_.GetFiles()) {
     file->follows_gap = !file->is_finished;
+  }
 }
 
 void RotationTracker::PruneFinishedFiles() {

@@ -63,6 +63,7 @@ class RotationTracker {
   StatusOr<bool> AccountForMissingFiles();
   StatusOr<bool> HasTextOf(const TrackedFile& tracked, const TrackedFile& missing) const;
   void ReportGap(TrackedFile& missing);
+  void MarkUnfinishedFilesAfterGap();
   void PruneFinishedFiles();
 
   LogDirectory directory_;
@@ -70,6 +71,7 @@ class RotationTracker {
   FollowPosition last_position_;
   std::vector<std::string> gaps_;
   std::string wait_cause_;
+  std::optional<FollowEnvironment::Time> scan_failure_time_;  // Since then every scan has failed.
 };
 
 }  // namespace waybill

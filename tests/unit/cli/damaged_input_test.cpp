@@ -34,6 +34,9 @@ const std::vector<InputSpelling> kSpellings = {
      R"("Scanned":"05/03/2026 14:18 +01:00")",
      R"(time_format = "%d/%m/%Y %H:%M %z"
         fields = {shipment_id = "Tracking No.", event_time = "Scanned"})"},
+    {"epoch_seconds", "id", "t", "1772716680", R"("t":1772716680)",
+     R"(time_format = "%s"
+        fields = {shipment_id = "id", event_time = "t"})"},
     {"joined_time", "Parcel", "Day,Hour", "5 Mar 2026,13:18 UTC",
      R"("Day":"5 Mar 2026","Hour":"13:18 UTC")",
      R"(time_format = "%d %b %Y %H:%M %z"
@@ -109,6 +112,7 @@ void AddStrayQuoteCases(std::vector<DamageCase>& cases) {
   }
   cases.push_back({"<id>,<time>\na,<t>\nb,\"<t>\nc,<t>\n", "line 3: a quoted cell has no closing"});
   // These cells span lines, and contain no row.
+  cases.push_back({"<id>,<time>,street\na,<t>,\"Acme\nMain St, 12, Bonn\"\n", "^a; 0 rejected"});
   cases.push_back({"note,<id>,<time>\n\"a,b\nc\",d,<t>\n", "^d; 0 rejected"});
   cases.push_back(
       {"<id>,<time>,street,eta,note\na,<t>,\"Main St\nBonn\",1772716690000,\"x, y, z\"\n",
@@ -127,6 +131,7 @@ void AddOtherCsvCases(std::vector<DamageCase>& cases) {
        {"<id>,<time>,city", "^; 0 rejected"},
        {"<id>,<time>,status a,<t>,lost\n", "has no row"},
        {"<time>,<id>,status,city <t>,a,lost\n", "has no row"},
+       {"<time>,<id>,address1,address2\n", "^; 0 rejected"},
        {"<id>,<time>,sales_2026\n", "^; 0 rejected"},
        {"<id>,<time>,field_1772716680000,city,status\n", "^; 0 rejected"},
        {"Export of March\n<id>,<time>\n", "line 1: the CSV header lacks .* and "},
@@ -260,6 +265,9 @@ TEST(DamagedInputTest, EachPartOfAJoinedIdIsChecked) {
       R"(fields = {shipment_id = {path = ["a", "b"], separator = "-"}, event_time = "t"})";
   const std::string text = "a,b,t\nX,9.40011E+21,1772716680000\nX,7,1772716680000\n";
   EXPECT_EQ(IngestText(text, mapping), "X-7; 1 rejected");
+  EXPECT_EQ(
+      IngestText(text, R"(fields = {shipment_id = "a", event_time = "t", event_id = ["a", "b"]})"),
+      "X X; 0 rejected");
   EXPECT_EQ(IngestText(text, mapping, /*should_check_ids=*/false), "X-9.40011E+21 X-7; 0 rejected");
   EXPECT_EQ(IngestText(R"({"a":"X","b":9.40011e21,"t":1772716680000})"
                        "\n",

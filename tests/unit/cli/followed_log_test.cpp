@@ -3,9 +3,12 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/fsuid.h>
 
 #include <fstream>
+#include <random>
 
+#include "cli/client/log_prefix.h"
 #include "process/system.h"
 #include "support/encoded_text.h"
 #include "support/temporary_directory.h"
@@ -23,6 +26,10 @@ class FollowedLogTest : public testing::Test, public FollowEnvironment {
   Time GetTime() const override { return time_; }
   void Sleep(std::chrono::milliseconds duration) override { time_ += 10 * duration; }
   std::shared_ptr<void> StartPeriodicTask(std::function<void()> /*task*/) override { return {}; }
+
+  std::optional<bool> HasWriter(const FileDescriptor& file) const override {
+    return has_leases_ ? FollowEnvironment::HasWriter(file) : std::nullopt;
+  }
 
   static void AppendText(const std::string& path, std::string_view text) {
     std::ofstream(path, std::ios::app) << text;
@@ -45,6 +52,7 @@ class FollowedLogTest : public testing::Test, public FollowEnvironment {
   }
 
   Time time_;
+  bool has_leases_ = true;
   TemporaryDirectory directory_;
   std::string path_ = directory_.GetPath() + "/scans.log";
 };
@@ -103,6 +111,84 @@ TEST_F(FollowedLogTest, RowThatGrowsAfterItsRejectionIsReadWhole) {
   EXPECT_THAT(FollowLog(), testing::UnorderedElementsAre("!12", "b,2"));
   AppendText(path_ + ".1", "34,1\n");
   EXPECT_THAT(FollowLog(), ElementsAre("1234,1"));
+}
+
+TEST_F(FollowedLogTest, FirstRowAfterATruncationIsRejectedIfTheWriterSplitsLines) {
+  AppendText(path_, "shipment_id,event_time\n12");
+  FollowLog();
+  AppendText(path_, "34,1\n");
+  std::filesystem::copy_file(path_, path_ + ".1");
+  AppendText(path_, "56");
+  std::ofstream(path_) << "78,2\n90,3\n";
+  EXPECT_THAT(FollowLog(), ElementsAre("1234,1", "!78,2", "90,3"));
+}
+
+TEST_F(FollowedLogTest, FileThatWasIdleWithoutALeaseIsNoGap) {
+  has_leases_ = false;
+  AppendText(path_, "{}\n");
+  FollowLog();
+  std::filesystem::rename(path_, path_ + ".1");
+  AppendText(path_, "");
+  FollowLog();
+  std::filesystem::remove(path_ + ".1");
+  EXPECT_THAT(FollowLog(), IsEmpty());
+}
+
+TEST_F(FollowedLogTest, ShreddedFileIsNotRead) {
+  AppendText(path_ + ".1", "{}\n");
+  AppendText(path_, "");
+  FollowLog();
+  std::string bytes(3000, '\0');
+  for (const char byte : {'\0', 'U'}) {
+    std::ranges::fill(bytes, byte);
+    std::ofstream(path_ + ".1") << bytes;
+    EXPECT_THAT(FollowLog(), IsEmpty());
+  }
+  std::ranges::generate(bytes, std::mt19937(1));
+  std::ofstream(path_ + ".1") << bytes;
+  EXPECT_THAT(FollowLog(), IsEmpty());
+  std::ofstream(path_ + ".1") << "{\"a\":1}\n";
+  EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":1}"));
+}
+
+TEST_F(FollowedLogTest, CopyOfAFileFromBeforeTheFirstStartIsSkipped) {
+  AppendText(path_ + ".1.gz", CompressGzip("{}\n"));
+  FollowLog();
+  std::filesystem::last_write_time(path_ + ".1.gz", {});
+  EXPECT_THAT(FollowLog(), IsEmpty());
+}
+
+TEST_F(FollowedLogTest, OldCheckpointSkipsOnlyTheOlderFilesWithANewName) {
+  const std::string sent_text = "{\"a\":1}\n";
+  const LogPrefix prefix = MakeLogPrefix(sent_text.size(), sent_text, sent_text);
+  auto time = std::filesystem::file_time_type::clock::now() - std::chrono::hours(9);
+  for (const auto& [name, text] : {std::pair("/scans.3.log", "{\"a\":0}\n"s),
+                                   {"/scans.2.log", sent_text + "{\"a\":2}\n"},
+                                   {"/scans.1.log", "{\"a\":3}\n"}}) {
+    AppendText(directory_.GetPath() + name, text);
+    std::filesystem::last_write_time(directory_.GetPath() + name, time += std::chrono::hours(1));
+  }
+  AppendText(path_, "");
+  AppendText(
+      path_ + ".checkpoint",
+      fmt::format(R"({{"version":1,"file":"scans.log","inode":0,"positions":[{{"size":{},)"
+                  R"("head_hash":{},"tail_hash":{},"line":2,"complete":false,"csv":false}}]}})",
+                  prefix.size, prefix.head_hash, prefix.tail_hash));
+  EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":2}", "{\"a\":3}"));
+}
+
+TEST_F(FollowedLogTest, NewFileMayBeUnreadableAtFirst) {
+  const auto stream = OpenFollowedLog(path_, "", {}, 1000, *this).value();
+  AppendText(path_, "{}\n");
+  chmod(path_.c_str(), 0);
+  constexpr uid_t kNobodyId = 65534;
+  const int user_id = setfsuid(kNobodyId);  // It has an effect only for root.
+  const Status status = stream->ReadBatch().status();
+  setfsuid(user_id);
+  EXPECT_EQ(status, OkStatus());
+  EXPECT_THAT(stream->DescribeWithheldInput(), HasSubstr("Permission denied"));
+  chmod(path_.c_str(), 0600);
+  EXPECT_EQ(stream->ReadBatch().value().GetRecordText(0), "{}");
 }
 
 }  // namespace
