@@ -1608,6 +1608,7 @@ components:
         duplicates: {type: integer, format: int64, description: For a restore.}
         uncertain_duplicates: {$ref: "#/components/schemas/UncertainDuplicates"}
         expired: {type: integer, format: int64, description: For a restore.}
+        erased: {type: integer, format: int64, description: "For a restore, unless it is 0: how many of the duplicates were omitted as erased."}
         erasures_recorded_until: {type: string, format: date-time, description: "For a restore, from cluster version 4: the start of the directory's latest backup. It may lack later erasures."}
         has_uncounted_events: {type: boolean, description: "Present if a restore has ended early, and may have inserted more than it has counted."}
         from: {type: string, format: date-time, description: For a partial restore.}

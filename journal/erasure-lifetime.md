@@ -38,10 +38,15 @@ later restore of another cluster's backups, so the cluster needs evidence that i
 |---|---|
 | The restore in the list of operations | Only 128 are kept, and a recovery loses them. |
 | A marker in the directory | A restore must work on a read-only one. |
-| **The source's id in the topology's settings** | Chosen. Nodes store it, so it survives a recovery. A coordinator of release 4.0 drops it with a change of the settings; a restore of one shipment adds it again. |
+| **The source's id in the topology's settings** | Chosen. Nodes store it, so it survives a recovery. A coordinator of release 4.0 drops it with a change of the settings; another restore adds it again. |
 
 The operation ends as `failed`, although it has recorded the erasures. A nightly job that still has the old path must not report
-backups that do not exist. A test cluster that was restored from production can still record its erasures there.
+backups that do not exist.
+
+My first version took any restore that had begun as the evidence. A tester restored one shipment into a staging cluster, ran `backup` with
+production's path, and production's backups then restored 40 of 100 events. The restore must now be whole and `done`, and a later backup
+of the owner ends the permission. A full clone with the wrong path can still record its erasures before that backup. The command's error
+then says how to undo it, the owner's next backup fails, and a restore counts the omitted events as `erased`. Only a new flag would close that.
 
 ## A lost part with erasures
 

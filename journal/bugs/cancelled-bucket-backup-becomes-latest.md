@@ -10,3 +10,5 @@
 - **Test:** `test_descriptor_that_appears_after_a_cancellation_breaks_no_restore`.
 - **Cost:** A few small objects remain until the next backup. A descriptor that appears only after that is listed as a
   damaged backup, but not as the latest.
+- **Regression:** A tester found that `prune --keep=1` counted the hidden descriptor as the kept backup, and deleted the good
+  one. It now counts only restorable backups.

@@ -157,10 +157,12 @@ Status CheckFilesPresent(const BackupDirectory& directory, const std::string& na
 StatusOr<std::vector<std::string>> ListSurplusBackups(const BackupDirectory& directory,
                                                       size_t kept_count) {
   WAYBILL_CHECK(kept_count > 0);
-  ASSIGN_OR_RETURN(const std::vector<std::string> published_names, directory.ListBackups());
-  if (published_names.size() < kept_count) return std::vector<std::string>();
+  ASSIGN_OR_RETURN(std::vector<std::string> published_names, directory.ListBackups());
   ASSIGN_OR_RETURN(std::vector<std::string> names, ListRestorableBackups(directory));
-  if (names.empty()) return names;  // A concurrent deletion has removed them.
+  // The late descriptor of a cancelled backup must not count as a kept one.
+  std::erase_if(published_names,
+                [&](const std::string& name) { return !std::ranges::binary_search(names, name); });
+  if (published_names.size() < kept_count) return std::vector<std::string>();
   const std::string latest_name = names.back();
   const std::string& first_kept_name = published_names[published_names.size() - kept_count];
   names.erase(std::ranges::lower_bound(names, first_kept_name), names.end());

@@ -175,6 +175,16 @@ StatusOr<proto::BackupSource> DescribeSource(const BackupDirectory& directory, c
   return source;
 }
 
+// A backup from after the restore shows that the owner is still in use, and has those events.
+bool IsFormerSource(const BackupDirectory& directory,
+                    const google::protobuf::RepeatedPtrField<proto::BackupSource>& sources) {
+  const auto restored =
+      std::ranges::find(sources, directory.GetClusterId(), &proto::BackupSource::cluster_id);
+  if (restored == sources.end()) return false;
+  const StatusOr<proto::BackupSource> current = DescribeSource(directory, "");
+  return current.ok() && current->erasure_record_time_us() <= restored->erasure_record_time_us();
+}
+
 // The backup of a restored cluster into its source's directory, which must not hold its parts.
 Task<Status> RunSourceDirectoryTask(const BackupTaskContext& context, proto::BackupTaskKind kind) {
   if (kind == proto::BACKUP_TASK_KIND_COPY_RANGE) co_return co_await RecordRangeErasures(context);
@@ -221,16 +231,14 @@ Task<StatusOr<BackupDirectory>> BackupTaskRunner::OpenDirectory(
   return worker_.RunJob([&file_system = node_.runtime.file_system, buckets = options_.buckets,
                          policy = DirectoryPolicy{options_.root, node_.data_directory},
                          requested_path = request.directory(), kind = request.kind(),
-                         accepts_source = request.accepts_source_directory(),
-                         topology = node_.topology,
+                         sources = request.sources(), topology = node_.topology,
                          nonce = node_.runtime.random()]() -> StatusOr<BackupDirectory> {
     ASSIGN_OR_RETURN(const std::string path,
                      ResolveBackupDirectory(file_system, policy, requested_path));
     const StorageSelector storages(file_system, buckets);
-    const auto& source_ids = topology->GetMessage().settings().source_cluster_ids();
-    if (accepts_source && !source_ids.empty()) {
-      StatusOr<BackupDirectory> source = BackupDirectory::Open(storages, path);
-      if (source.ok() && std::ranges::count(source_ids, source->GetClusterId()) > 0) return source;
+    if (!sources.empty()) {
+      StatusOr<BackupDirectory> opened = BackupDirectory::Open(storages, path);
+      if (opened.ok() && IsFormerSource(*opened, sources)) return opened;
     }
     if (kind == proto::BACKUP_TASK_KIND_BEGIN_BACKUP) {
       return BackupDirectory::OpenOrCreate(storages, path, topology->GetClusterId(),

@@ -128,6 +128,7 @@ Task<Status> EntryAttacher::AttachEntry(BackupEntry entry) {
   // As in a write, the erased rows count as duplicates.
   const uint64_t erased_count = download->GetErasedRowCount();
   counts.set_duplicate_count(counts.duplicate_count() + erased_count);
+  counts.set_erased_count(counts.erased_count() + erased_count);
   counts.set_expired_count(counts.expired_count() + download->GetSourceRowCount() - row_count -
                            erased_count);
   co_return OkStatus();

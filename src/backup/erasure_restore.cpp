@@ -132,7 +132,8 @@ Task<Status> CheckNoEventIsCovered(const BackupTaskContext& context, HashRange h
   co_return MakeError(StatusCode::kFailedPrecondition,
                       "{} records erasures that this cluster lacks, as after a rollback, and a "
                       "restore would omit the stored events that they cover (erasure_count={}; see "
-                      "this node's log); repeat those erasures, or back up to a new directory",
+                      "this node's log); repeat those erasures if they are meant, or else "
+                      "back up to a new directory",
                       context.directory.GetPath(), covering_count);
 }
 

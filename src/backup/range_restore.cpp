@@ -81,7 +81,9 @@ class RangeRestore {
       if (erasures != nullptr) {
         // As in a write, they count as duplicates.
         const auto is_kept = [&](size_t, RowView row) { return !erasures->CoversRow(row); };
-        counts_.set_duplicate_count(counts_.duplicate_count() + batch.rows.KeepRows(is_kept));
+        const size_t erased_count = batch.rows.KeepRows(is_kept);
+        counts_.set_duplicate_count(counts_.duplicate_count() + erased_count);
+        counts_.set_erased_count(counts_.erased_count() + erased_count);
       }
       if (has_order_stamps != context_.node.topology->HasFeature(kOrderStampFeature)) {
         co_return absl::UnavailableError(
@@ -212,11 +214,17 @@ class RangeRestore {
     co_return result;
   }
 
+  Task<WriteResult> WriteEvents(ReinsertedRows rows) {
+    WriteResult result = co_await WriteRows(std::move(rows));
+    counts_.set_erased_count(counts_.erased_count() + result.erased_count);
+    co_return result;
+  }
+
   Task<> WriteBatch(ReinsertedRows rows) {
     ++write_count_;
     context_.response.clear_has_complete_counts();
     RestoreCounts counts;
-    const RowWriter write_rows = std::bind_front(&RangeRestore::WriteRows, this);
+    const RowWriter write_rows = std::bind_front(&RangeRestore::WriteEvents, this);
     const RestoreOptions options{
         .get_cutoff = [this] { return context_.node.topology->GetCutoff(); }};
     error_.Update(co_await WriteRowsWithRetries(clock_, rows, options, write_rows, counts));

@@ -376,17 +376,21 @@ void RaiseSettingsRevision(const Topology& topology, proto::TopologyEffect& effe
 void PlanSourceCluster(const Topology& topology, const proto::Operation& operation,
                        proto::TopologyEffect& effect) {
   constexpr int kMaxSourceCount = 16;
-  const ClusterId source_id = operation.backup().source().cluster_id();
-  const proto::Settings& logged = topology.GetMessage().settings();
-  if (operation.spec().kind() != proto::OPERATION_KIND_RESTORE || source_id == 0 ||
-      source_id == topology.GetClusterId() ||
-      std::ranges::count(logged.source_cluster_ids(), source_id) > 0) {
+  const proto::BackupSource& source = operation.backup().source();
+  if (operation.spec().kind() != proto::OPERATION_KIND_RESTORE || operation.spec().has_filter() ||
+      operation.state() != proto::OPERATION_STATE_DONE || source.cluster_id() == 0 ||
+      source.cluster_id() == topology.GetClusterId()) {
     return;
   }
-  if (!effect.has_settings()) *effect.mutable_settings() = logged;
-  auto& source_ids = *effect.mutable_settings()->mutable_source_cluster_ids();
-  if (source_ids.size() >= kMaxSourceCount) source_ids.erase(source_ids.begin());
-  source_ids.Add(source_id);
+  if (!effect.has_settings()) *effect.mutable_settings() = topology.GetMessage().settings();
+  auto& sources = *effect.mutable_settings()->mutable_source_clusters();
+  const auto known =
+      std::ranges::find(sources, source.cluster_id(), &proto::SourceCluster::cluster_id);
+  if (known != sources.end()) sources.erase(known);
+  if (sources.size() >= kMaxSourceCount) sources.erase(sources.begin());
+  proto::SourceCluster& added = *sources.Add();
+  added.set_cluster_id(source.cluster_id());
+  added.set_last_backup_time_us(source.erasure_record_time_us());
 }
 
 Status PlanKeys(const ClusterState& state, const proto::KeyChange& change,

@@ -332,6 +332,7 @@ def test_descriptor_that_appears_after_a_cancellation_breaks_no_restore(
         location.run_command("prune")
     [(key, content)] = descriptors.items()
     server.call_bucket("PUT", key, body=content)
+    location.run_command("prune", "--keep=1")
     assert run_operation(target, "restore", location.url)["restore"]["duplicates"] == 10
     run_operation(target, "backup", location.url)
     assert location.run_command("verify", *location.list_names())["ok"]

@@ -70,25 +70,33 @@ def test_only_a_restored_cluster_records_erasures_in_another_directory(cluster, 
     name = run_operation(cluster, "backup", directory)["backup"]["name"]
     target.bring_up("--shards", 2)
     erase_shipments(target.get_api(), [erased_events[0]["shipment_id"]])
-    contents = describe_directory(directory)
-    assert "holds the backups of cluster" in get_failure(target, "backup", directory)
-    assert describe_directory(directory) == contents
+
+    def assert_backup_is_refused():
+        contents = describe_directory(directory)
+        assert "and this is cluster" in get_failure(target, "backup", directory)
+        assert describe_directory(directory) == contents
+
+    run_operation(target, "restore", directory, "--shipment", kept_events[0]["shipment_id"])
+    assert_backup_is_refused()
 
     result = target.run_command("restore", directory, "--wait")
     assert "has recorded the erasures until 20" in result.stdout
+    assert "omitted 2 events as erased" in result.stdout
     target.run_command("local", "down")
     target.bring_up()
     assert "erasures are now recorded" in get_failure(target, "backup", directory)
     assert list_backup_names(directory) == [name]
     with reserve_cluster(tmp_path / "third") as third:
         third.bring_up("--shards", 1)
-        run_operation(third, "restore", directory)
+        assert run_operation(third, "restore", directory)["restore"]["erased"] == 2
         assert third.get_api().export_events() == kept_events
 
     # The source still has those events, which a restore of its next backup would omit.
     assert "erasures that this cluster lacks" in get_failure(cluster, "backup", directory)
-    cluster.run_command("erase", erased_events[0]["shipment_id"])
+    for path in list((directory / "erasures").iterdir()):
+        path.rename(f"{path}.lost")
     run_operation(cluster, "backup", directory)
+    assert_backup_is_refused()
 
 
 def test_restore_beside_a_node_of_release_3_returns_no_erased_event(new_cluster, target, tmp_path):

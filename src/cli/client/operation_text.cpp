@@ -68,7 +68,11 @@ std::string FormatBackupResult(const Json& operation) {
         "Of the {} of backup {}: {}{} inserted, {} already present, {} expired.\n",
         FormatCount(GetCount(restore, "events"), "event"), EscapeText(FormatCell(restore, "name")),
         IsTrue(restore, "has_uncounted_events") ? "at least " : "", GetCount(restore, "inserted"),
-        GetCount(restore, "duplicates"), GetCount(restore, "expired"));
+        GetCount(restore, "duplicates") - GetCount(restore, "erased"),
+        GetCount(restore, "expired"));
+    if (const uint64_t count = GetCount(restore, "erased"); count > 0) {
+      text += fmt::format("It has omitted {} as erased.\n", FormatCount(count, "event"));
+    }
     if (const uint64_t count = GetCount(restore, "uncertain_duplicates"); count > 0) {
       text += fmt::format("An interrupted attempt may have inserted {} of those present.\n", count);
     }

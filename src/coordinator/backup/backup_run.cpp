@@ -129,10 +129,15 @@ proto::BackupTaskRequest BackupRun::MakeRequest(proto::BackupTaskKind kind) cons
   request.set_is_expiry_held(true);
   request.set_allows_other_tzdata(spec_.allows_other_tzdata());
   request.set_tie_order(spec_.tie_order());
-  if (IsBackup() && client_.MakeView().GetTopology().HasFeature(kVerificationScheduleFeature)) {
+  const ClusterView view = client_.MakeView();
+  if (IsBackup() && view.GetTopology().HasFeature(kVerificationScheduleFeature)) {
     request.set_should_verify_all(!spec_.allows_sampling());
     request.set_allows_sampling(spec_.allows_sampling());
-    request.set_accepts_source_directory(true);
+    for (const auto& cluster : view.GetTopology().GetMessage().settings().source_clusters()) {
+      proto::BackupSource& source = *request.add_sources();
+      source.set_cluster_id(cluster.cluster_id());
+      source.set_erasure_record_time_us(cluster.last_backup_time_us());
+    }
   }
   if (spec_.has_filter()) *request.mutable_filter() = spec_.filter();
   return request;
@@ -161,7 +166,8 @@ Task<Status> BackupRun::RunBackup() {
   co_return MakeError(StatusCode::kFailedPrecondition,
                       "this cluster's erasures are now recorded in {0}, but no backup was made: "
                       "{0} holds the backups of cluster {1:016x}, from which this one was "
-                      "restored; back up to another directory",
+                      "restored; back up to another directory. If that cluster is still in use, "
+                      "undo this by appending .lost to the names of the new files in {0}/erasures",
                       spec_.directory(), progress_.source().cluster_id());
 }
 

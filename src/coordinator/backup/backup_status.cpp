@@ -124,6 +124,7 @@ void AddCounts(const proto::BackupCounts& counts, proto::BackupCounts& sum) {
   sum.set_repaired_part_count(sum.repaired_part_count() + counts.repaired_part_count());
   sum.set_inserted_count(sum.inserted_count() + counts.inserted_count());
   sum.set_duplicate_count(sum.duplicate_count() + counts.duplicate_count());
+  sum.set_erased_count(sum.erased_count() + counts.erased_count());
   sum.set_expired_count(sum.expired_count() + counts.expired_count());
   sum.set_omitted_count(sum.omitted_count() + counts.omitted_count());
   sum.set_uncertain_count(sum.uncertain_count() + counts.uncertain_count());

@@ -68,6 +68,9 @@ void AddBackupMembers(const proto::OperationStatus& status, Json& result) {
     details["inserted"] = counts.inserted_count();
     details["duplicates"] = counts.duplicate_count();
     if (counts.uncertain_count() > 0) details["uncertain_duplicates"] = counts.uncertain_count();
+    if (counts.erased_count() > 0) {
+      details["erased"] = std::min(counts.erased_count(), counts.duplicate_count());
+    }
     details["expired"] = counts.expired_count();
     if (operation.backup().has_incomplete_counts()) details["has_uncounted_events"] = true;
     if (const int64_t time_us = operation.backup().source().erasure_record_time_us();
