@@ -1238,6 +1238,7 @@ components:
               uncertain_duplicates: {$ref: "#/components/schemas/UncertainDuplicates"}
               run: {type: string, description: "For a restore. If it changes, the job has started again, and any duplicate may be from its earlier run."}
               expired: {type: integer, format: int64, description: The rows below the retention cutoff.}
+              erased: {type: integer, format: int64, description: The skipped events that their own cluster had erased.}
               omitted_erasures: {type: integer, format: int64, description: "The skipped erasures of another cluster, or of a request that may have failed."}
               token: {$ref: "#/components/schemas/Token"}
               footer:

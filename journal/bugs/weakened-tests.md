@@ -13,6 +13,9 @@
 | Random faults on real processes | Ran only in `soak`. | `test_random_faults` is in the gate. |
 | A resumed, busy relay | Was deleted with its mechanism. | Is back, since it asserts an outcome. |
 
+Not restored: the simulator still combines no erasure with a lost part, and its log-loss phase still accepts a running node that "did not answer". The upgrade test
+excuses a part beside a logged stall, which release 3's did not. An independent model tester has checked the rows above.
+
 ## Seed 7000927 of the mixed simulator
 
 It divided by zero, drawing an event of a part for which the model had none. `ManifestChecker::LoadPart` records every row of a part except those

@@ -81,6 +81,7 @@ Task<Status> RestorePart(Runtime& runtime, const QuarantineEntry& entry,
     if (!description->info.hash_range.Overlaps(options.hash_range)) co_return OkStatus();
     origin = description->cluster_id;
   }
+  std::shared_ptr<const ErasureSet> erasures;  // Of another cluster.
   while (true) {
     CO_ASSIGN_OR_RETURN(ReinsertedRows rows,
                         co_await RunOnWorker(runtime.workers, Lane::kBackground,
@@ -99,6 +100,13 @@ Task<Status> RestorePart(Runtime& runtime, const QuarantineEntry& entry,
     if (!MayRepeatErasures(entry, row_origin, options)) {
       counts.omitted_erasure_count +=
           rows.KeepRows([](size_t, RowView row) { return !IsErasureRow(row); });
+    }
+    if (options.foreign_erasures && origin && row_origin == RowOrigin::kOtherCluster) {
+      if (erasures == nullptr) {
+        CO_ASSIGN_OR_RETURN(erasures, co_await options.foreign_erasures->LoadErasures(*origin));
+      }
+      counts.erased_count +=
+          rows.KeepRows([&](size_t, RowView row) { return !erasures->CoversRow(row); });
     }
     if (rows.bytes.empty()) continue;
     if (options.order) {

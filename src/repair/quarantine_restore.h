@@ -5,6 +5,7 @@
 #include <string>
 
 #include "part/part_info.h"
+#include "repair/foreign_erasures.h"
 #include "repair/order_restorer.h"
 #include "repair/reinserted_rows.h"
 #include "router/write_router.h"
@@ -25,6 +26,7 @@ struct RestoreCounts {
   uint64_t unconfirmed_count = 0;         // As in SalvageResponse.
   uint64_t uncertain_count = 0;           // As in WriteResult.
   uint64_t omitted_erasure_count = 0;     // As in SalvageResponse.
+  uint64_t erased_count = 0;              // As in SalvageResponse.
 };
 
 struct RestoreOptions {
@@ -46,6 +48,8 @@ struct RestoreOptions {
   OrderRestorer* order = nullptr;
   // For the cluster's own parts that an operator has copied into the quarantine.
   proto::TieOrder tie_order = proto::TIE_ORDER_UNSPECIFIED;
+  // If set, the events that their own cluster has erased are skipped.
+  ForeignErasures* foreign_erasures = nullptr;
   // The rows are known to have committed, even if they are in an insert part.
   bool has_committed = false;
   // If set, it is called after each batch.

@@ -1,5 +1,7 @@
 #include "repair/redundancy_checker.h"
 
+#include <algorithm>
+
 #include "repair/quarantine_restore.h"
 #include "repair/row_search.h"
 #include "replica/state/shard_state.h"
@@ -62,7 +64,10 @@ Task<Status> RedundancyChecker::CheckEntry(QuarantineEntry entry) {
           context_.runtime, entry,
           {.cluster_id = context_.topology->GetClusterId(),
            .allows_foreign = true,
-           .get_cutoff = [this] { return context_.topology->GetCutoff(); }},
+           .get_cutoff = [this] { return context_.topology->GetCutoff(); },
+           .foreign_erasures = &foreign_erasures_,
+// An erasure that a restore would skip may still be the last copy of an acknowledged one.
+.has_committed = true},
           [this](ReinsertedRows rows) { return RequireStoredRows(std::move(rows.bytes)); }));
   co_return counts.io_error;
 }
@@ -86,6 +91,7 @@ Task<bool> RedundancyChecker::IsCopyOfHeldPart(QuarantineEntry entry) {
 
 // Its errors are not retryable, so the first one ends the check of the entry.
 Task<WriteResult> RedundancyChecker::RequireStoredRows(std::string rows) {
+  const bool has_only_erasures = std::ranges::all_of(SplitRows(rows), IsErasureRow);
   const StatusOr<uint64_t> missing_count = co_await CountMissingRows(router_, std::move(rows));
   WriteResult result;
   if (!missing_count.ok()) {
@@ -93,7 +99,8 @@ Task<WriteResult> RedundancyChecker::RequireStoredRows(std::string rows) {
                              "no replica could look for its events: {}", missing_count.status());
   } else if (*missing_count > 0) {
     result.error = MakeError(StatusCode::kFailedPrecondition,
-                             "the cluster lacks at least {} of its events", *missing_count);
+                             "the cluster lacks at least {} of its {}", *missing_count,
+ has_only_erasures ? "erasures, which a restore skips if their request may have failed" : "events");
   }
   co_return result;
 }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "repair/foreign_erasures.h"
 #include "replica/state/node_context.h"
 #include "router/router.h"
 
@@ -15,7 +16,8 @@ namespace waybill {
 // a request, so it continues in the background, and the repeated request takes its result.
 class RedundancyChecker {
  public:
-  RedundancyChecker(NodeContext& context, Router& router) : context_(context), router_(router) {}
+  RedundancyChecker(NodeContext& context, Router& router, ForeignErasures& foreign_erasures)
+      : context_(context), router_(router), foreign_erasures_(foreign_erasures) {}
 
   // Returns, by entry id, why each entry that is not provably redundant must be kept. Fails with
   // kUnavailable if the checks have not finished at deadline.
@@ -30,6 +32,7 @@ class RedundancyChecker {
 
   NodeContext& context_;
   Router& router_;
+  ForeignErasures& foreign_erasures_;
   std::deque<QuarantineEntry> queue_;
   std::map<std::string, std::optional<Status>> results_;  // By entry id. Empty until it is checked.
   TimePoint last_check_time_;

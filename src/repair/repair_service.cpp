@@ -43,6 +43,7 @@ void FillProgress(const RestoreCounts& counts, proto::SalvageResponse& progress)
   progress.set_unreadable_count(counts.unreadable_count);
   progress.set_unconfirmed_count(counts.unconfirmed_count);
   progress.set_expired_count(counts.expired_count);
+  progress.set_erased_count(counts.erased_count);
   progress.set_omitted_erasure_count(counts.omitted_erasure_count);
   progress.set_is_unreadable_count_exact(counts.is_unreadable_count_exact);
   progress.set_token_index(counts.token_index);
@@ -352,7 +353,10 @@ Task<Status> RepairService::SalvageEntry(SalvageJob& job) {
   }
   RestoreOptions options = MakeRestoreOptions(job);
   OrderRestorer order = MakeOrderRestorer(job);
-  if (request.should_insert()) options.order = &order;
+  if (request.should_insert()) {
+    options.order = &order;
+    options.foreign_erasures = &*foreign_erasures_;
+  }
   options.tie_order = request.tie_order();
   CO_ASSIGN_OR_RETURN(
       const RestoreCounts counts,

@@ -20,7 +20,7 @@ class RepairService {
   // Until this call, every request gets kUnavailable.
   void Start(NodeContext& context) {
     context_ = &context;
-    redundancy_checker_.emplace(context, router_);
+    redundancy_checker_.emplace(context, router_, foreign_erasures_.emplace(context));
   }
 
  private:
@@ -62,6 +62,7 @@ class RepairService {
   ReplicaSet& replicas_;
   Router& router_;
   NodeContext* context_ = nullptr;
+  std::optional<ForeignErasures> foreign_erasures_;
   std::optional<RedundancyChecker> redundancy_checker_;
   std::deque<std::shared_ptr<SalvageJob>> jobs_;  // Oldest first.
   TaskScope tasks_;

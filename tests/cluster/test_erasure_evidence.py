@@ -7,11 +7,14 @@ import time
 import pytest
 
 from harness.api import NDJSON_CONTENT_TYPE, retry_request
+from harness.backups import list_stored_parts
 from harness.clocks import WRONG_CLOCK_PATH
-from harness.erasure import erase_shipments
+from harness.cluster import reserve_cluster
+from harness.erasure import erase_shipments, retract_events
 from harness.events import encode_ndjson, make_batch, make_event
 from harness.operations import add_node_beside, run_operation
-from harness.single_shard import NODE_NAMES, list_entries
+from harness.single_shard import NODE_NAMES, list_entries, save_merged_part
+from harness.snapshots import quarantine_parts
 from harness.waiting import wait_until
 
 
@@ -47,7 +50,8 @@ def test_refused_erasure_is_not_repeated_from_the_quarantine(cluster, command):
     assert api.get_timeline("S1")["events"] == events
     if command == "quarantine restore":
         assert "Skipped 1 erasure" in output
-    cluster.run_command("quarantine", "purge", "--all")
+    result = cluster.run_command("quarantine", "purge", "--all", expected_exit_code=1)
+    assert "lacks at least 1 of its erasures" in result.stdout + result.stderr
 
 
 def test_fast_clocks_beside_an_absent_node_erase_no_future_event(cluster):
@@ -88,3 +92,20 @@ def test_ingest_does_not_get_the_receipt_of_a_retraction(cluster):
     post_events("/v1/events/retract")
     result = post_events("/v1/events")
     assert (result["inserted"], result["erased"]) == (0, len(events))
+
+
+def test_foreign_quarantine_entries_return_no_erased_event(new_cluster, tmp_path):
+    with reserve_cluster(tmp_path / "source") as source:
+        source.bring_up("--shards", 1)
+        events, _ = save_merged_part(source)
+        erase_shipments(source.get_api(), [events[0]["shipment_id"]])
+        retract_events(source.get_api(), [events[1]])
+        run_operation(source, "backup", tmp_path / "backups")
+        expected_count = source.get_api().count_events()
+    new_cluster.bring_up("--shards", 1)
+    # The target's own event of the erased shipment stays.
+    new_cluster.get_api().save_events([events[0] | {"status": "own"}])
+    quarantine_parts(new_cluster, list_stored_parts(tmp_path / "backups").values())
+    new_cluster.run_command("quarantine", "restore", "--allow-foreign")
+    assert new_cluster.get_api().count_events() == expected_count + 1
+    new_cluster.run_command("quarantine", "purge", "--all")

@@ -98,7 +98,7 @@ Task<StatusOr<Json>> RestoreEntries(Runtime& runtime, const QuarantineOptions& o
     if (!HasFailed(entry)) restored_ids.insert(FormatCell(entry, "id"));
     report["entries"].push_back(entry);
   }
-  for (const char* key : {"inserted", "duplicates", "uncertain_duplicates", "expired",
+  for (const char* key : {"inserted", "duplicates", "uncertain_duplicates", "expired", "erased",
                           "omitted_erasures", "unreadable"}) {
     uint64_t sum = 0;
     for (const Json& entry : report["entries"]) sum += GetCount(entry, key);
@@ -177,10 +177,14 @@ std::string FormatRestoration(const Json& report) {
     text +=
         fmt::format("Skipped {} older than the retention cutoff.\n", FormatCount(count, "event"));
   }
+  if (const uint64_t count = GetCount(report, "erased"); count > 0) {
+    text +=
+        fmt::format("Skipped {} that another cluster had erased.\n", FormatCount(count, "event"));
+  }
   if (const uint64_t count = GetCount(report, "omitted_erasures"); count > 0) {
     text += fmt::format(
-        "Skipped {} from another cluster or from a request that may have failed. Any events that "
-        "they name were not erased by this command.\n",
+        "Skipped {} from another cluster or from a request that may have failed. No stored "
+        "event was erased.\n",
         FormatCount(count, "erasure"));
   }
   return text;

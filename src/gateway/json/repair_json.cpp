@@ -90,6 +90,7 @@ Json RenderSalvageProgress(const proto::SalvageRequest& request,
       document["uncertain_duplicates"] = count;
     }
     document["expired"] = progress.expired_count();
+    document["erased"] = progress.erased_count();
     document["run"] = FormatHex(progress.run_id());
   } else {
     document["readable"] = progress.inserted_count();

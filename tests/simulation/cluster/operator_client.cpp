@@ -160,8 +160,13 @@ void OperatorClient::CheckRestoredRows(std::string_view rows,
   world_.IncrementCounter("retention.skipped_by_restore", response.expired_count());
   for (const RowView row : row_list) {
     if (response.expired_count() > 0 && may_be_skipped(row)) continue;
-    if (response.omitted_erasure_count() > 0 && IsErasureRow(row)) continue;
     ModelEvent* const event = model_.FindEvent(row);
+    // A merged erasure has committed, and an acknowledged one must be in effect.
+    if (response.omitted_erasure_count() > 0 && IsErasureRow(row) &&
+        FromProto(response.part()).part.id.GetOrigin() == PartOrigin::kInsert &&
+        (event == nullptr || event->acknowledgements.empty() || event->IsCommitted())) {
+      continue;
+    }
     if (event != nullptr && event->IsErasedAt(response.token_index())) continue;
     if (event == nullptr || !event->IsCommitted() ||
         event->commit_version > response.token_index()) {
