@@ -66,8 +66,9 @@ Task<Status> RedundancyChecker::CheckEntry(QuarantineEntry entry) {
            .allows_foreign = true,
            .get_cutoff = [this] { return context_.topology->GetCutoff(); },
            .foreign_erasures = &foreign_erasures_,
-// An erasure that a restore would skip may still be the last copy of an acknowledged one.
-.has_committed = true},
+           // An erasure that a restore would skip may still be the last copy of an acknowledged
+           // one.
+           .has_committed = true},
           [this](ReinsertedRows rows) { return RequireStoredRows(std::move(rows.bytes)); }));
   co_return counts.io_error;
 }
@@ -98,9 +99,10 @@ Task<WriteResult> RedundancyChecker::RequireStoredRows(std::string rows) {
     result.error = MakeError(StatusCode::kFailedPrecondition,
                              "no replica could look for its events: {}", missing_count.status());
   } else if (*missing_count > 0) {
-    result.error = MakeError(StatusCode::kFailedPrecondition,
-                             "the cluster lacks at least {} of its {}", *missing_count,
- has_only_erasures ? "erasures, which a restore skips if their request may have failed" : "events");
+    result.error = MakeError(
+        StatusCode::kFailedPrecondition, "the cluster lacks at least {} of its {}", *missing_count,
+        has_only_erasures ? "erasures, which a restore skips if their request may have failed"
+                          : "events");
   }
   co_return result;
 }

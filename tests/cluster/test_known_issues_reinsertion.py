@@ -77,7 +77,9 @@ def test_accept_loss_salvages_an_erasure_from_a_decided_entry(new_cluster, tmp_p
     cluster.wait_until_healthy()
     api.save_events(make_batch(1))
     wait_until(lambda: list_entries(cluster), "a quarantine entry")
-    part_id = min(part["id"] for part in cluster.list_parts(0) if part["rows"] == 1 and part["level"])
+    part_id = min(
+        part["id"] for part in cluster.list_parts(0) if part["rows"] == 1 and part["level"]
+    )
     cluster.run_command("local", "stop", *NODE_NAMES)
     for name in NODE_NAMES:
         for path in list_part_files(cluster.get_data_directory(name)):
@@ -85,7 +87,10 @@ def test_accept_loss_salvages_an_erasure_from_a_decided_entry(new_cluster, tmp_p
                 path.unlink()
     cluster.start_processes(*NODE_NAMES)
     command = "accept-loss", "--shard=1", "--yes"
-    wait_until(lambda: cluster.run_command(*command, expected_exit_code=None).returncode == 0, "accept-loss")
+    wait_until(
+        lambda: cluster.run_command(*command, expected_exit_code=None).returncode == 0,
+        "accept-loss",
+    )
     result = api.save_events([make_event("S1")])
     with expect_known_issue():
         assert result.get("erased") == 1
