@@ -3,8 +3,10 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
+#include <map>
 
 #include "health/problem_text.h"
+#include "manifest/accepted_loss.h"
 #include "manifest/quorum.h"
 #include "manifest/registration.h"
 
@@ -70,10 +72,23 @@ std::string DescribeState(HealthState state) {
   return fmt::format("is {}", GetStateName(state));
 }
 
+// The parts that every replica reports as unavailable, so that no stop can endanger them. Before
+// finalize they must not prevent a stop, because `accept-loss` waits for the upgrade.
+size_t CountToleratedParts(const ClusterHealth& health, const ShardHealth& shard) {
+  if (kAcceptLossFeature.IsEnabledIn(health.GetStatus().topology().cluster_version())) return 0;
+  std::map<PartId, size_t> report_counts;
+  for (const ReplicaHealth& replica : shard.replicas) {
+    if (replica.state != HealthState::kReady) return 0;
+    for (const auto& id : replica.report->unavailable_parts()) ++report_counts[FromProto(id)];
+  }
+  return std::ranges::count_if(
+      report_counts, [&](const auto& element) { return element.second == shard.replicas.size(); });
+}
+
 // Why the shard cannot rely on the replica, or empty.
-std::string FindReplicaDefect(const ReplicaHealth& replica) {
+std::string FindReplicaDefect(const ReplicaHealth& replica, size_t tolerated_part_count) {
   if (replica.state != HealthState::kReady) return DescribeState(replica.state);
-  if (replica.report->missing_part_count() > 0) return "lacks parts";
+  if (replica.report->missing_part_count() > tolerated_part_count) return "lacks parts";
   const proto::HealthReport& health = replica.node->status->health();
   if (health.is_out_of_resources())
     return fmt::format("cannot create files ({})", health.disk_error());
@@ -95,9 +110,11 @@ std::string FindShardObstacle(const ClusterHealth& health, const ShardHealth& sh
   std::vector<ReplicaHealth> holders;
   NameList holder_names;
   std::string details;
+  const size_t tolerated_part_count = CountToleratedParts(health, shard);
   for (const ReplicaHealth& replica : shard.replicas) {
     if (IsSelected(request, *replica.node->process)) continue;
-    if (const std::string defect = FindReplicaDefect(replica); !defect.empty()) {
+    if (const std::string defect = FindReplicaDefect(replica, tolerated_part_count);
+        !defect.empty()) {
       details += fmt::format("; {} {}", replica.GetNodeName(), defect);
     } else {
       holders.push_back(replica);

@@ -8,6 +8,7 @@ from harness.log_rollback import lose_write_without_a_witness
 from harness.operations import save_bulk_events
 from harness.single_shard import NODE_NAMES
 from harness.upgrades import finalize_upgrade, replace_binary, start_previous_release
+from harness.waiting import wait_until
 from test_accepted_loss import damage_every_copy, get_refusal
 
 
@@ -25,6 +26,13 @@ def test_accept_loss_is_refused_until_the_finalize(cluster):
     cluster.run_command("accept-loss", "--shard=1", "--dry-run")
     assert "waybill upgrade finalize" in get_refusal(cluster, "--yes")
     cluster.run_command("export", "--timeout=1", expected_exit_code=1)
+    # Otherwise the upgrade that the finalize needs could not proceed.
+    wait_until(
+        lambda: (
+            cluster.run_command("safe-to-stop", "node-0", expected_exit_code=None).returncode == 0
+        ),
+        "the approval of a stop",
+    )
 
     finalize_upgrade(cluster)
     report = cluster.run_json_command("accept-loss", "--shard=1", "--yes")

@@ -122,6 +122,7 @@ Status RunAcceptLoss(const AcceptLossOptions& options, OutputFormat format) {
       !report->contains("other_salvaged_events")) {
     status = SalvageAllLosses(options, *report);
   }
+  if (absl::IsInvalidArgument(status)) return status;
   RETURN_IF_ERROR(AddContext(status, "repeat the command, without part ids"));
   const uint64_t salvaged_count = GetCount(*report, "salvaged_events");
   const uint64_t unconfirmed_count = GetCount(*report, "unconfirmed_events");
