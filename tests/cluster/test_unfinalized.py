@@ -19,6 +19,11 @@ def cluster(new_cluster):
     return new_cluster
 
 
+def is_safe_to_stop(cluster, name):
+    result = cluster.run_command("node", "safe-to-stop", name, expected_exit_code=None)
+    return result.returncode == 0
+
+
 def test_accept_loss_is_refused_until_the_finalize(cluster):
     events = save_bulk_events(cluster)
     cluster.run_command("local", "stop", *NODE_NAMES)
@@ -27,12 +32,7 @@ def test_accept_loss_is_refused_until_the_finalize(cluster):
     assert "waybill upgrade finalize" in get_refusal(cluster, "--yes")
     cluster.run_command("export", "--timeout=1", expected_exit_code=1)
     # Otherwise the upgrade that the finalize needs could not proceed.
-    wait_until(
-        lambda: (
-            cluster.run_command("safe-to-stop", "node-0", expected_exit_code=None).returncode == 0
-        ),
-        "the approval of a stop",
-    )
+    wait_until(lambda: is_safe_to_stop(cluster, "node-0"), "the approval of a stop")
 
     finalize_upgrade(cluster)
     report = cluster.run_json_command("accept-loss", "--shard=1", "--yes")
