@@ -6,8 +6,8 @@ Found by an independent model tester, with logrotate.
   [skipped files](follow-skips-files.md), it also reported gaps for shredded files and, without a lease, for idle ones, and
   sent the history with newly recognized names after an upgrade.
 - **Cause.** Each failed scan was final. Every unknown text counted as a rotation, and every unfinished file as unread.
-- **Fix.** A scan may fail for 10 s. A known rotated inode with shred's bytes is skipped. A rotated file that is sent to its end and
+- **Fix.** A scan may fail for 10 s. A known rotated inode with shred's bytes is skipped. A deleted file that is sent to its end and
   unchanged for 5 s stays open, but its absence is no gap. With a checkpoint of 4.0, a file with a new name is skipped if it is older
-  than the checkpoint and than every unfinished file.
+  than every file that 4.0 may have been reading. The checkpoint's own time was no proof: a copy has a new one.
 - **Cost.** A lasting error shows 10 s later.
 - **Test.** `FollowedLogTest`.

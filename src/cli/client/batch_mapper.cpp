@@ -44,13 +44,17 @@ StatusOr<PayloadNode> ConvertRow(const Mapping& mapping, const RecordReader& rea
     RETURN_IF_ERROR(ParseMarkerCell(cells[*index]).status());
   }
   PayloadNode row{.kind = Kind::kObject};
+  size_t last_named_index = 0;
   for (const CsvColumn& column : reader.GetCsvHeader().columns) {
     const std::string_view cell = cells[column.cell_index];
-    if (column.name.empty()) {
-      RETURN_IF_ERROR(CheckUnnamedCell(column, cell));
-      continue;
-    }
+    if (column.name.empty()) continue;
     row.children.push_back({cell.empty() ? Kind::kNull : Kind::kString, column.name, cell});
+    last_named_index = std::max(last_named_index, column.cell_index);
+  }
+  // A mapping may ignore a column, but an unquoted delimiter shifts the last value past the names.
+  for (const CsvColumn& column : reader.GetCsvHeader().columns) {
+    if (column.cell_index <= last_named_index) continue;
+    RETURN_IF_ERROR(CheckUnnamedCell(column, cells[column.cell_index]));
   }
   return row;
 }

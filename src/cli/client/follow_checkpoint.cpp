@@ -54,7 +54,6 @@ FollowedFile ParseFile(const Json& entry) {
           .has_record = entry.at("has_record"),
           .is_live = entry.at("live"),
           .was_live = entry.at("was_live"),
-          .has_split_line = entry.value("has_split_line", false),
           .is_idle = entry.value("idle", false),
           .follows_gap = entry.at("follows_gap"),
           .last_line = entry.at("last_line"),
@@ -71,7 +70,6 @@ Json FormatFile(const FollowedFile& file) {
           {"has_record", file.has_record},
           {"live", file.is_live},
           {"was_live", file.was_live},
-          {"has_split_line", file.has_split_line},
           {"idle", file.is_idle},
           {"follows_gap", file.follows_gap},
           {"last_line", file.last_line},
@@ -134,9 +132,7 @@ StatusOr<FollowCheckpoint> ReadFollowCheckpoint(const std::string& path) {
       FollowCheckpoint checkpoint{document.at("file")};
       if (!document.contains("files")) {
         ParseOldPositions(document, checkpoint);
-        struct stat status{};
-        if (stat(path.c_str(), &status) != 0) return MakeSystemError("inspect", path);
-        checkpoint.old_release_time = absl::TimeFromTimespec(status.st_mtim);
+        checkpoint.is_from_old_release = true;
         return checkpoint;
       }
       for (const Json& entry : document.at("files")) checkpoint.files.push_back(ParseFile(entry));

@@ -1,8 +1,6 @@
 // What `waybill ingest --follow` has sent and has yet to send, and its file.
 #pragma once
 
-#include <absl/time/time.h>
-
 #include <optional>
 #include <string>
 #include <vector>
@@ -46,8 +44,7 @@ struct FollowedFile {
   bool has_record = false;  // seen_text is more than a CSV header, which other files share.
   bool is_live = false;     // It had the followed name when it was last seen.
   bool was_live = false;
-  bool has_split_line = false;  // Its writer has been seen to write a part of a line.
-  // It is rotated, sent to its end and unchanged, and only lacks the evidence of a lease.
+  // It is deleted, sent to its end and unchanged, and only lacks the evidence of a lease.
   bool is_idle = false;
   bool follows_gap = false;  // So its first line may be the rest of one.
   LastLine last_line = LastLine::kWhole;
@@ -59,9 +56,8 @@ struct FollowedFile {
 struct FollowCheckpoint {
   std::string file_name;  // Without its directory, which may be mounted elsewhere next time.
   std::vector<FollowedFile> files;
-  FollowPosition last_position;  // Its format and header apply to a new file that has none.
-  // When release 4.0 has written the file, if it has.
-  std::optional<absl::Time> old_release_time;
+  FollowPosition last_position;      // Its format and header apply to a new file that has none.
+  bool is_from_old_release = false;  // 4.0 has written it.
 
   bool operator==(const FollowCheckpoint&) const = default;
 };

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "event/utf8.h"
+#include "process/output.h"
 
 namespace waybill {
 namespace {
@@ -97,9 +98,9 @@ StatusOr<std::vector<std::string>> LogDirectory::RestoreFiles(const FollowCheckp
     files_.push_back(std::make_shared<TrackedFile>(TrackedFile{file}));
   }
   std::vector<std::string> gaps;
-  if (checkpoint.old_release_time) {
+  if (checkpoint.is_from_old_release) {
     RETURN_IF_ERROR(RestoreCompressedFiles());
-    RETURN_IF_ERROR(SkipFilesUnknownToOldRelease(*checkpoint.old_release_time));
+    RETURN_IF_ERROR(SkipFilesUnknownToOldRelease());
   }
   RETURN_IF_ERROR(ScanFiles().status());
   RETURN_IF_ERROR(OpenRenamedFiles(gaps));
@@ -137,25 +138,31 @@ Status LogDirectory::RestoreCompressedFiles() {
   return OkStatus();
 }
 
-// Release 4.0 has no position for a file whose name it does not list. If that is older than its
-// checkpoint and than every unfinished file, it has been sent or precedes the first start.
-Status LogDirectory::SkipFilesUnknownToOldRelease(absl::Time checkpoint_time) {
-  ASSIGN_OR_RETURN(const std::vector<ListedFile> listing, ListRotatedFiles(path_));
-  absl::Time end_time = checkpoint_time;
+// Release 4.0 has no position for a file whose name it does not list. If that is older than every
+// file that 4.0 may have been reading, it has been sent or precedes the first start.
+Status LogDirectory::SkipFilesUnknownToOldRelease() {
+  ASSIGN_OR_RETURN(std::vector<ListedFile> listing, ListRotatedFiles(path_));
+  listing.push_back({.path = path_, .has_suffix_name = true});
+  std::optional<absl::Time> end_time;
   for (const ListedFile& listed : listing) {
     ASSIGN_OR_RETURN(const std::optional<LogFile> file, OpenIfPresent(listed.path));
     if (!file) continue;
     ASSIGN_OR_RETURN(const std::string head, ReadTextHead(*file));
-    if (std::ranges::any_of(files_, [&](const SharedTrackedFile& other) {
-          return other->IsMissing() && other->seen_text.MatchesHead(head);
-        })) {
-      end_time = std::min(end_time, GetModificationTime(file->GetStatus()));
-    }
+    const auto may_be_current = [&](const SharedTrackedFile& other) {
+      return other->was_live && (!other->is_finished || other == files_.back()) &&
+             other->seen_text.size > 0 && other->seen_text.MatchesHead(head);
+    };
+    if (std::ranges::none_of(files_, may_be_current)) continue;
+    const absl::Time time = GetModificationTime(file->GetStatus());
+    end_time = std::min(end_time.value_or(time), time);
   }
   for (const ListedFile& listed : listing) {
-    if (listed.has_suffix_name) continue;
+    if (listed.has_suffix_name || !end_time) continue;
     ASSIGN_OR_RETURN(const std::optional<LogFile> file, OpenIfPresent(listed.path));
-    if (file && GetModificationTime(file->GetStatus()) < end_time) RETURN_IF_ERROR(SkipFile(*file));
+    if (!file || GetModificationTime(file->GetStatus()) >= *end_time) continue;
+    PrintDiagnostic(fmt::format("skipping {}, which is older than the checkpoint's position",
+                                EscapeText(listed.path)));
+    RETURN_IF_ERROR(SkipFile(*file));
   }
   return OkStatus();
 }
@@ -311,8 +318,6 @@ Status LogDirectory::OpenLiveFile() {
   }
   tracked->is_live = tracked->was_live = true;
   tracked->path = path_;
-  const std::string& tail = tracked->file->GetTail();
-  tracked->has_split_line |= !tail.empty() && tail.back() != '\n' && tail.back() != '\r';
   live_file_ = std::move(tracked);
   return OkStatus();
 }

@@ -93,7 +93,7 @@ class LogDirectory {
   Status OpenRotatedFiles(const std::vector<ListedFile>& listing);
   SharedTrackedFile FindOpenFile(const struct stat& status) const;
   Status RestoreCompressedFiles();
-  Status SkipFilesUnknownToOldRelease(absl::Time checkpoint_time);
+  Status SkipFilesUnknownToOldRelease();
   Status OpenRenamedFiles(std::vector<std::string>& gaps);
 
   std::string path_;

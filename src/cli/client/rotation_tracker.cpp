@@ -26,7 +26,6 @@ void AddEarlierPosition(TrackedFile& tracked, const FollowPosition& position) {
 // tracked has all the text that missing has had. Whether it has the sent text is verified later.
 void InheritProgress(TrackedFile& tracked, const TrackedFile& missing) {
   tracked.was_live |= missing.was_live;
-  tracked.has_split_line |= missing.has_split_line;
   tracked.follows_gap |= missing.follows_gap;
   if (!tracked.is_finished && missing.seen_text.size > tracked.seen_text.size) {
     tracked.seen_text = missing.seen_text;
@@ -166,7 +165,7 @@ StatusOr<RotationTracker::Action> RotationTracker::ExamineRotatedFile(const Sele
   if (tracked.exhausted_state == selection.state ||
       (file.GetSize() == 0 && !selection.is_complete)) {
     tracked.is_idle =
-        tracked.position.prefix.size == file.GetSize() &&
+        file.GetStatus().st_nlink == 0 && tracked.position.prefix.size == file.GetSize() &&
         environment_.GetTime() - tracked.change_time >= kCompletionDelayWithoutLease &&
         !environment_.HasWriter(file.GetDescriptor());
     return Action::kSkip;
@@ -304,12 +303,7 @@ StatusOr<bool> RotationTracker::AccountForMissingFiles() {
     bool has_text = false;
     for (auto heir = heirs.begin(); heir != heirs.end() && !has_text; ++heir) {
       ASSIGN_OR_RETURN(has_text, HasTextOf(**heir, *missing));
-      if (!has_text) continue;
-      InheritProgress(**heir, *missing);
-      // copytruncate loses what is written after its copy, which may end within a line.
-      if (missing->has_split_line && live && live->id == missing->id && *heir != live) {
-        MarkUnfinishedFilesAfterGap();
-      }
+      if (has_text) InheritProgress(**heir, *missing);
     }
     if (has_text) {
       std::erase(files, missing);
@@ -359,10 +353,6 @@ void RotationTracker::ReportGap(TrackedFile& missing) {
   missing.is_finished = true;
   missing.seen_text = {};
   missing.last_line = LastLine::kWhole;
-  MarkUnfinishedFilesAfterGap();
-}
-
-void RotationTracker::MarkUnfinishedFilesAfterGap() {
   for (const SharedTrackedFile& file : directory_.GetFiles()) {
     file->follows_gap = !file->is_finished;
   }

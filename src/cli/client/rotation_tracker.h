@@ -63,7 +63,6 @@ class RotationTracker {
   StatusOr<bool> AccountForMissingFiles();
   StatusOr<bool> HasTextOf(const TrackedFile& tracked, const TrackedFile& missing) const;
   void ReportGap(TrackedFile& missing);
-  void MarkUnfinishedFilesAfterGap();
   void PruneFinishedFiles();
 
   LogDirectory directory_;

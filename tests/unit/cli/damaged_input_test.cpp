@@ -260,6 +260,10 @@ TEST(DamagedInputTest, EveryReaderGivesTheSameOutcome) {
   }
 }
 
+TEST(DamagedInputTest, MappingIgnoresAnUnnamedColumnBeforeANamedOne) {
+  EXPECT_EQ(IngestText(",id,t\ndepot-1,a,1772716680000\n", kSpellings[1].mapping), "a; 0 rejected");
+}
+
 TEST(DamagedInputTest, EachPartOfAJoinedIdIsChecked) {
   const std::string mapping =
       R"(fields = {shipment_id = {path = ["a", "b"], separator = "-"}, event_time = "t"})";

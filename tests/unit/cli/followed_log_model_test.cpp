@@ -196,7 +196,8 @@ class FollowRun final : public FollowEnvironment {
           << "invented: " << line.substr(0, 80);
     }
     if (may_have_gap) return;
-    EXPECT_EQ(gaps_, std::vector<std::string>());
+    // A hidden truncation gives a checksum of two texts, which no file has after a stop.
+    if (!(has_stops_ && MayHideTruncation())) EXPECT_EQ(gaps_, std::vector<std::string>());
     if (scenario_.has_buffer && !scenario_.notices_rotation) return;
     size_t previous_index = 0;
     for (const std::string& line : lines) {

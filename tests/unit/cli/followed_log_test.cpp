@@ -36,8 +36,9 @@ class FollowedLogTest : public testing::Test, public FollowEnvironment {
   }
 
   // Runs the command for 30 s. Returns its records, a rejected one after "!", and then its gaps.
-  std::vector<std::string> FollowLog() {
+  std::vector<std::string> FollowLog(const std::string& deleted_path = "") {
     const auto stream = OpenFollowedLog(path_, path_ + ".checkpoint", {}, 1000, *this).value();
+    unlink(deleted_path.c_str());
     std::vector<std::string> records;
     for (const Time end_time = time_ + std::chrono::seconds(30); time_ < end_time;) {
       const InputBatch batch = stream->ReadBatch().value();
@@ -113,24 +114,13 @@ TEST_F(FollowedLogTest, RowThatGrowsAfterItsRejectionIsReadWhole) {
   EXPECT_THAT(FollowLog(), ElementsAre("1234,1"));
 }
 
-TEST_F(FollowedLogTest, FirstRowAfterATruncationIsRejectedIfTheWriterSplitsLines) {
-  AppendText(path_, "shipment_id,event_time\n12");
-  FollowLog();
-  AppendText(path_, "34,1\n");
-  std::filesystem::copy_file(path_, path_ + ".1");
-  AppendText(path_, "56");
-  std::ofstream(path_) << "78,2\n90,3\n";
-  EXPECT_THAT(FollowLog(), ElementsAre("1234,1", "!78,2", "90,3"));
-}
-
-TEST_F(FollowedLogTest, FileThatWasIdleWithoutALeaseIsNoGap) {
+TEST_F(FollowedLogTest, DeletedFileThatWasIdleWithoutALeaseIsNoGap) {
   has_leases_ = false;
   AppendText(path_, "{}\n");
   FollowLog();
   std::filesystem::rename(path_, path_ + ".1");
   AppendText(path_, "");
-  FollowLog();
-  std::filesystem::remove(path_ + ".1");
+  FollowLog(/*deleted_path=*/path_ + ".1");
   EXPECT_THAT(FollowLog(), IsEmpty());
 }
 
@@ -174,7 +164,12 @@ TEST_F(FollowedLogTest, OldCheckpointSkipsOnlyTheOlderFilesWithANewName) {
       fmt::format(R"({{"version":1,"file":"scans.log","inode":0,"positions":[{{"size":{},)"
                   R"("head_hash":{},"tail_hash":{},"line":2,"complete":false,"csv":false}}]}})",
                   prefix.size, prefix.head_hash, prefix.tail_hash));
+  const std::string checkpoint = ReadWholeFile(path_ + ".checkpoint").value();
   EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":2}", "{\"a\":3}"));
+  // Without the position's file, nothing shows which of the others 4.0 has passed.
+  std::ofstream(path_ + ".checkpoint") << checkpoint;
+  std::filesystem::remove(directory_.GetPath() + "/scans.2.log");
+  EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":0}", "{\"a\":3}", HasSubstr("no rotated copy")));
 }
 
 TEST_F(FollowedLogTest, NewFileMayBeUnreadableAtFirst) {
