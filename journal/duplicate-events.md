@@ -27,5 +27,6 @@ after one only the planned merges remove copies.
 
 ## What it hides
 
-A later defect that stores an event twice would now disappear in a merge. So that merge logs an error, and the scripted simulator
-tests and the cluster tests' harness fail on it.
+A later defect that stores an event twice would now disappear in a merge or an export. So both log an error, and the scripted
+simulator tests and the cluster tests' harness fail on it. At first only the merge did, and an independent model tester showed that
+every comparison with an export then passed beside five duplicates.

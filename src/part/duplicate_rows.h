@@ -9,7 +9,7 @@
 namespace waybill {
 
 inline constexpr char kDuplicateRowsMessage[] =
-    "a merge omits the second copies of events that were stored twice";
+    "omitting the second copies of events that were stored twice";
 
 // Scans the part with fewer rows, and probes the other.
 StatusOr<bool> HaveCommonRow(const VisiblePart& left, const VisiblePart& right,

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "common/log.h"
+#include "part/duplicate_rows.h"
 #include "part/part_merger.h"
 #include "part/row_order.h"
 #include "query/key_filter.h"
@@ -203,8 +205,11 @@ StatusOr<ExportPage> ReadExportPage(const RangeScan& scan, const proto::ExportRe
       return (should_skip_ties && IsTie(row, *after)) || builder.AddRow(row, is_erased);
     };
   };
+  uint64_t duplicate_count = 0;
   RETURN_IF_ERROR(ScanParts(scan.parts, scan.hash_range, after, make_visitor(/*is_erased=*/false),
-                            context.failed_part, make_visitor(/*is_erased=*/true)));
+                            context.failed_part, make_visitor(/*is_erased=*/true),
+                            [&](RowView) { ++duplicate_count; }));
+  if (duplicate_count > 0) LogError(kDuplicateRowsMessage, {{"row_count", duplicate_count}});
   return builder.FinishPage();
 }
 

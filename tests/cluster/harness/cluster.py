@@ -121,8 +121,8 @@ class Cluster:
                 wait_until(Api(node["http_url"]).is_ready, f"the readiness of {name}")
         wait_until(lambda: self.get_status()["healthy"], "a healthy cluster")
 
-    def has_merged_duplicates(self) -> bool:
-        """Return whether a merge has removed the second copy of an event, which hides it."""
+    def has_omitted_duplicates(self) -> bool:
+        """Return whether a merge or an export has hidden the second copy of an event."""
         paths = [Path(node["log_file"]) for node in self.list_processes("node").values()]
         return any(path.is_file() and b"were stored twice" in path.read_bytes() for path in paths)
 
@@ -142,7 +142,7 @@ def reserve_cluster(directory, cluster_class=Cluster):
         try:
             yield cluster
             if cluster.exists() and not cluster.has_duplicate_events:
-                assert not cluster.has_merged_duplicates(), "an event was stored twice"
+                assert not cluster.has_omitted_duplicates(), "an event was stored twice"
         finally:
             if cluster.exists():
                 try:

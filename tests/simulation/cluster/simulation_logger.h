@@ -20,8 +20,8 @@ class SimulationLogger final : public LogSink {
   void WriteEvent(const LogEvent& event) override;
   void Flush() override {}
 
-  // Such a merge hides a duplicate from every later read.
-  bool HasMergeOmittedDuplicates() const { return has_omitted_duplicates_; }
+  // Merges and exports hide the second copy of an event.
+  bool HasOmittedDuplicates() const { return has_omitted_duplicates_; }
 
  private:
   bool has_omitted_duplicates_ = false;

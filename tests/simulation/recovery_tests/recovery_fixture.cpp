@@ -208,7 +208,7 @@ void RecoveryFixture::ExpectAllEvents() {
   EXPECT_EQ(CountEvents(DrawRunningNode(), proto::CONSISTENCY_STRONG),
             StatusOr<uint64_t>(stored_rows.size()))
       << "a duplicate event, which only the export omits";
-  EXPECT_EQ(logger_.HasMergeOmittedDuplicates(), has_planted_duplicates_) << "a duplicate event";
+  EXPECT_EQ(logger_.HasOmittedDuplicates(), has_planted_duplicates_) << "a duplicate event";
 }
 
 }  // namespace waybill
