@@ -11,3 +11,5 @@
   `test_accept_loss_keeps_the_erasures_that_a_replica_has_loaded`.
 - **Cost:** The salvage scans the parts that the erasures may cover. If every replica has restarted, no copy of the
   erasures exists, and the events still return.
+- **Regression:** A tester found that 14 of 400 erased events returned if the same command also salvaged their part. The pass
+  now starts from a current manifest, and is repeated once every node has finished.

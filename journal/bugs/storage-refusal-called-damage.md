@@ -8,3 +8,5 @@
   with one.
 - **Test:** `test_refusal_is_not_reported_as_damage`.
 - **Cost:** A restore stops at a file that it may not read, instead of restoring the others first.
+- **Regression:** A tester found that one archived object then stopped a restore, and failed every backup. `InvalidObjectState`
+  now concerns only its file, and a backup copies any part again that it may not read.

@@ -140,7 +140,8 @@ Task<StatusOr<bool>> HasIntactPart(const BackupTaskContext& context, BackupPart 
     LogWarning("cannot reuse a part of an earlier backup",
                {{"path", context.directory.GetPartPath(file)}, {"error", status}});
   }
-  if (IsAccessError(status)) co_return status;
+  // A refusal may concern only this file. Otherwise the upload fails with it.
+  if (IsRetryable(status)) co_return status;
   co_return status.ok();
 }
 

@@ -33,7 +33,7 @@ Status VisitFile(const BackupDirectory& directory, const std::string& file_name,
   proto::RecordedErasures message;
   Status status = ReadRecordFile(directory.GetFileSystem(), path, message).status();
   if (absl::IsNotFound(status)) status = MakeCorruptionError("erasure record {} is missing", path);
-  if (IsDamage(status)) {
+  if (IsDamage(status) || absl::IsFailedPrecondition(status)) {
     return MakeError(StatusCode::kDataLoss,
                      "{}; a restore could return the events that it has erased; replace the file "
                      "from a copy, or else accept that by creating {}{}",

@@ -1,10 +1,14 @@
 #include "repair/erasure_salvage.h"
 
+#include <algorithm>
+
 #include "part/erased_rows.h"
 #include "part/row_order.h"
 
 namespace waybill {
 namespace {
+
+constexpr Duration kMissingPartTimeout = 10s;
 
 Task<Status> RetractCoveredEvents(NodeContext& context, VisiblePart part,
                                   const RowWriter& write_rows) {
@@ -26,11 +30,26 @@ Task<Status> SalvageShardErasures(NodeContext& context, std::shared_ptr<Replica>
                                   std::shared_ptr<const ErasureSet> erasures,
                                   const RowWriter& write_rows,
                                   const std::function<void()>& on_progress) {
-  const ShardState& state = replica->GetState();
+  // The salvaged events may have committed on the other replicas.
+  proto::ReadOptions options;
+  options.set_consistency(proto::CONSISTENCY_STRONG);
+  CO_RETURN_IF_ERROR(co_await replica->WaitUntilFresh(options));
+  ShardState& state = replica->GetState();
   const LogIndex start_version = state.GetVersion();
+  const auto has_parts = [&] {
+    return std::ranges::all_of(state.GetIncompleteParts(), [&](PartId id) {
+      const LivePart& part = *state.GetIndex().FindPart(id);
+      return part.stored || part.is_unavailable || part.entry.insert_versions.first > start_version;
+    });
+  };
   Status result;
   // Merges move the rows meanwhile, so it ends only with a manifest of which each part is checked.
   for (std::set<PartId> checked_ids;;) {
+    // A replica that stays behind leaves the parts that it lacks to its peers.
+    if (state.IsCaughtUp()) {
+      co_await state.GetChangeSignal().WaitUntil(
+          context.runtime.clock, context.GetTime() + kMissingPartTimeout, has_parts);
+    }
     CO_RETURN_IF_ERROR(state.CheckServing());
     std::vector<PartId> ids;
     for (const auto& [id, part] : state.GetIndex().GetParts()) {

@@ -354,6 +354,26 @@ def test_refusal_is_not_reported_as_damage(target, location, proxy):
             assert "damaged" not in text.lower()
 
 
+def test_archived_object_stops_neither_a_restore_nor_a_backup(source, location, proxy):
+    run_operation(source, "backup", location.url)
+    keys = location.list_keys("parts")
+    uploaded_paths = set()
+
+    def refuse_archived_objects(request):
+        if request.is_completion():
+            uploaded_paths.add(request.path)
+        is_archived = request.path.endswith(tuple(keys)) and request.path not in uploaded_paths
+        is_refused = is_archived and request.method == "GET"
+        return (403, format_error("InvalidObjectState")) if is_refused else None
+
+    proxy.choose_fault = refuse_archived_objects
+    result = run_waybill("backup", "verify", location.url, *location.flags, expected_exit_code=1)
+    assert "UNREADABLE" in result.stdout
+    assert "events were restored" in get_failure(source, "restore", location.url)
+    run_operation(source, "backup", location.url)
+    assert location.run_command("verify")["ok"]
+
+
 def test_cancelled_backup_leaves_no_upload(source, location):
     with limit_transfers(source, "256KiB/s"):
         operation_id = submit_operation(source, "backup", location.url)

@@ -7,7 +7,7 @@ import pytest
 
 from harness.backups import get_failure, list_backup_names
 from harness.cluster import reserve_cluster
-from harness.disk_faults import describe_directory, list_segment_files, truncate_file
+from harness.disk_faults import describe_directory, flip_bit, list_segment_files, truncate_file
 from harness.erasure import erase_shipments, make_secret_events, retract_events
 from harness.etcd import erase_etcd
 from harness.events import TIME_FORMAT, make_batch
@@ -158,6 +158,29 @@ def accept_lost_erasures(cluster):
 def test_accept_loss_keeps_the_erasures_that_a_replica_has_loaded(cluster):
     kept_events = lose_erasures(cluster)
     assert accept_lost_erasures(cluster) == kept_events
+
+
+def test_accept_loss_applies_the_lost_erasures_to_salvaged_events(cluster):
+    api = cluster.get_api()
+    events = make_aged_events(4000, DAY, random_byte_count=500)
+    save_merged_events(cluster, events)
+    event_part_ids = {part["id"] for part in cluster.list_parts(0)}
+    erased_ids = {event["shipment_id"] for event in events[::10]}
+    erase_shipments(api, sorted(erased_ids))
+    merge_insert_parts(cluster, lambda: make_batch(1))
+    # It learns of its own salvaged rows only from the writer.
+    holder_name = max(set(NODE_NAMES) - {cluster.get_status()["shards"][0]["writer"]})
+    for part, name in itertools.product(cluster.list_parts(0), NODE_NAMES):
+        path = cluster.get_data_directory(name) / f"parts/{part['id']}.part"
+        wait_until(path.exists, f"a copy on {name}")
+        if part["id"] in event_part_ids and name == holder_name:
+            flip_bit(path, path.stat().st_size // 2)
+        else:
+            truncate_file(path, 0)
+    cluster.run_command("verify", expected_exit_code=1)
+    stored_ids = {event["shipment_id"] for event in accept_lost_erasures(cluster)}
+    assert stored_ids
+    assert not stored_ids & erased_ids
 
 
 @mark_known_issue("no disk and no process has the erasures any more")

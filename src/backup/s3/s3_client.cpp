@@ -20,6 +20,8 @@ constexpr ErrorClass kErrorClasses[] = {
     {"NoSuchKey", StatusCode::kNotFound},
     {"NoSuchUpload", StatusCode::kNotFound},
     {"InvalidPart", StatusCode::kNotFound},
+    // The object is archived. Unlike another refusal, it says nothing about the other objects.
+    {"InvalidObjectState", StatusCode::kFailedPrecondition},
     {"InternalError", StatusCode::kUnavailable},
     {"ServiceUnavailable", StatusCode::kUnavailable},
     {"SlowDown", StatusCode::kUnavailable},

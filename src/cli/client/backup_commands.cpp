@@ -2,6 +2,7 @@
 
 #include <simdjson.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <nlohmann/json.hpp>
 #include <random>
@@ -99,8 +100,11 @@ Json RenderVerification(const std::string& name, const BackupVerification& verif
 std::string FormatVerification(const std::string& name, const BackupVerification& verification) {
   std::string text;
   for (const Status& error : verification.errors) text += EscapeText(GetMessage(error)) + '\n';
+  const char* const failure = std::ranges::all_of(verification.errors, absl::IsFailedPrecondition)
+                                  ? "UNREADABLE"
+                                  : "DAMAGED";
   return text + fmt::format("Backup {} is {}: {} in {}, {}.\n", name,
-                            verification.errors.empty() ? "intact" : "DAMAGED",
+                            verification.errors.empty() ? "intact" : failure,
                             FormatCount(verification.totals.row_count(), "event"),
                             FormatCount(verification.totals.part_count(), "part"),
                             FormatByteCount(verification.totals.byte_count()));

@@ -206,6 +206,24 @@ Task<StatusOr<bool>> SalvageAllLosses(Router& router, const Topology& topology,
   co_return is_complete;
 }
 
+// The replicas apply the lost erasures that they have in memory once more, to the rows that other
+// nodes have salvaged since. Returns as SalvageCopies does.
+Task<StatusOr<bool>> SalvageErasures(Router& router, const Topology& topology,
+                                     const proto::Shard& shard, const LostEntries& lost,
+                                     uint64_t job_id, Json& document) {
+  std::set<PartId> ids;
+  for (const auto& [id, entry] : lost.pending) {
+    if (HasErasureRows(entry.part)) ids.insert(id);
+  }
+  if (ids.empty()) co_return true;
+  Json result = {{"failures", Json::array()}};
+  CO_ASSIGN_OR_RETURN(const bool is_complete, co_await SalvageCopies(router, topology, shard, ids,
+                                                                     {}, {}, ~job_id, result));
+  document["finished"] = result["finished"];
+  if (document["failures"].empty()) document["failures"] = result["failures"];
+  co_return is_complete;
+}
+
 // Returns once no replica refuses reads for those parts.
 Task<Status> ResolvePendingParts(EndpointCall& call, const Topology& topology,
                                  const proto::Shard& shard, LostEntries lost) {
@@ -294,9 +312,13 @@ EndpointResult AcceptLoss(EndpointCall& call) {
         document);
   }
   if (lost.live.empty()) {
-    CO_ASSIGN_OR_RETURN(const bool is_salvaged,
+    CO_ASSIGN_OR_RETURN(bool is_salvaged,
                         co_await SalvageAllLosses(call.router, *topology, shard, named_ids, lost,
                                                   job_id, document));
+    if (is_salvaged) {
+      CO_ASSIGN_OR_RETURN(is_salvaged, co_await SalvageErasures(call.router, *topology, shard, lost,
+                                                                job_id, document));
+    }
     if (is_salvaged && !lost.pending.empty()) {
       CO_RETURN_IF_ERROR(co_await ResolvePendingParts(call, *topology, shard, lost));
     }
