@@ -1,0 +1,67 @@
+"""Open bugs of field indexes. See docs/known-issues.md."""
+
+import json
+
+from harness.commands import run_tool
+from harness.events import make_batch, make_event
+from harness.failing_io import FailingIo
+from harness.known_issues import expect_known_issue, mark_known_issue
+from harness.memory import read_memory_mib
+from harness.rack_restart import GENERATOR_PATH
+from harness.single_shard import NODE_NAMES, merge_insert_parts
+
+EVENT_COUNT = 600_000
+BATCH_SIZE = 10_000
+MAX_MEMORY_MIB = 1024
+
+
+@mark_known_issue("the builds of all indexes run at once, each with an unreserved buffer")
+def test_concurrent_index_builds_have_bounded_memory(new_cluster):
+    cluster, field_names = new_cluster, [f"f{index}" for index in range(16)]
+    cluster.bring_up("--shards", 1)
+    api = cluster.get_api()
+
+    def make_wide_event(index):
+        fields = dict.fromkeys(field_names, tuple(range(4 * index, 4 * index + 4)))
+        return make_event(f"S{index}", index / 1000, **fields)
+
+    for first_index in range(0, EVENT_COUNT, BATCH_SIZE):
+        api.save_events([make_wide_event(first_index + offset) for offset in range(BATCH_SIZE)])
+    merge_insert_parts(cluster, lambda: make_batch(1))
+    pids = [cluster.get_pids()[name] for name in NODE_NAMES]
+    assert max(read_memory_mib(pid, "VmHWM") for pid in pids) < MAX_MEMORY_MIB
+    for name in field_names:
+        cluster.run_command("index", "add", name)
+    for name in field_names:
+        cluster.run_command("index", "add", name, "--wait")
+    with expect_known_issue():
+        assert max(read_memory_mib(pid, "VmHWM") for pid in pids) < MAX_MEMORY_MIB
+
+
+@mark_known_issue("a query that waits for a read of an index does not turn to another replica")
+def test_indexed_query_avoids_a_hung_disk(new_cluster, tmp_path):
+    cluster, failing_io = new_cluster, FailingIo(tmp_path / "rule")
+    cluster.bring_up("--shards", 1)
+    cluster.run_command("local", "stop", *NODE_NAMES)
+    output = run_tool(GENERATOR_PATH, "--dir", cluster.directory, "--history", 20, 20_000)
+    # Each query has another shipment, whose blocks are not in the cache.
+    timelines = iter(json.loads(output)["shards"][0]["timelines"])
+    cluster.run_command("local", "start", *NODE_NAMES, environment=failing_io.environment)
+    cluster.wait_until_healthy()
+    cluster.run_command("index", "add", "order_number", "--wait")
+    for hung_name in NODE_NAMES:
+        cluster.wait_until_healthy()
+        apis = [cluster.get_api(name) for name in NODE_NAMES if name != hung_name]
+        failing_io.start_hanging("read", f"*/{hung_name}/data/*")
+        try:
+            for api in apis * 4:  # The gateway chooses the replica.
+                timeline = next(timelines)
+                where = {"order_number": timeline[0]["order_number"]}
+                body = json.dumps({"where": where, "timeout_ms": 10_000})
+                headers = {"Content-Type": "application/json"}
+                response = api.send_request("POST", "/v1/query", body, headers)
+                with expect_known_issue():
+                    assert response.status_code == 200, response.body
+                assert response.parse_json()["events"] == timeline
+        finally:
+            failing_io.stop_failures()
