@@ -22,6 +22,8 @@ would end the input, and block its partition. A followed file is an `InputSource
 | Rotated files newer than a recorded time | Two rotations share a tick, and a compressor's copy of the last file would be read again. |
 | **Hashes of the first 64 KiB and the last 1 KiB before the offset** | Chosen. A position states that a prefix is stored, so it holds for any file with that prefix. |
 
+Since 4.1 a position has a checksum of all text; see [followed-file-identity.md](followed-file-identity.md).
+
 One scan then covers renames, copies, compression and a stop of any length. When in doubt it reads a file from its start,
 which stores nothing twice. A file that is compressed before its end was read is therefore sent again in full.
 

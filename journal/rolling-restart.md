@@ -15,8 +15,8 @@ An etcd lease would delete the key with its holder, and with it the batch that m
 the record once a second, and another run takes it over after it has seen no change for 10 s on its own clock. That run
 restarts the recorded batch first, so a command of the killed run that is still in flight touches no other process.
 
-A holder that is paused between its last write and the start of its command can still restart its batch late. Only the
-restart command itself could fence that.
+A holder that is paused between its last write and the start of its command could restart its batch late. Since 4.1 a
+supervising shell checks the permit's expiry; see [the bug](bugs/roll-outlives-its-permit.md).
 
 **Resuming.** `ssh HOST systemctl restart` is the same text for an upgrade and for its rollback, so the list of finished
 processes is valid only if the next restarted process registers with the recorded release. Otherwise it is dropped. Two

@@ -4,6 +4,7 @@ import base64
 import contextlib
 import fcntl
 import os
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -13,6 +14,7 @@ import pytest
 from harness.commands import BINARY_PATH, run_waybill, start_waybill
 from harness.etcd import EtcdMembers
 from harness.events import make_batch
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.load import run_load
 from harness.releases import get_previous_binary, get_release_binary
 from harness.upgrades import list_outdated_processes, start_previous_release
@@ -211,6 +213,20 @@ def test_command_does_not_outlive_its_run_or_start_without_its_permit(new_cluste
     result = run_waybill(*arguments, "--wait-timeout=8", expected_exit_code=1)
     assert "has not ended" in result.stderr
     wait_until(lambda: has_ended(list_pids()[1]), "the end of the timed-out command")
+
+
+@mark_known_issue("a process reports its release, and not its build")
+def test_continued_run_replaces_another_build_of_its_release(script, tmp_path):
+    first_build = shutil.copy(BINARY_PATH, tmp_path / "first-build")
+    script.set_binary(first_build)
+    (tmp_path / "fail-node-1").touch()
+    script.run_roll(expected_exit_code=1)
+    script.take_log()
+    (tmp_path / "fail-node-1").unlink()
+    script.set_binary(BINARY_PATH)
+    script.run_roll()
+    with expect_known_issue():
+        assert len(set(script.take_stopped_names())) == PROCESS_COUNT
 
 
 def test_command_without_a_name_is_refused(cluster):

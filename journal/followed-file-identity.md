@@ -1,0 +1,49 @@
+# What `ingest --follow` may skip
+
+## Problem
+
+Testers found seven ways in which it skipped whole files, and two in which it stored the rest of a CSV row. Its four tests of a
+file's identity answered two questions at once: what may be skipped, and whether anything is lost. They now have a rule each.
+
+- **A position is a proof.** It has the size and the CRC-64 of the text before it, after decompression and without the NUL bytes at
+  both ends. It lies at a line end. Any file with that text continues there, and all else is sent.
+- **An unfinished file is an obligation.** The checkpoint has the text that each file was seen to have. If no file has it, that is a gap.
+
+| option for the proof | result |
+|---|---|
+| The first 64 KiB, as for compressed and shorter files before | A producer that starts each file alike loses files. |
+| Size, first 64 KiB and last KiB | The model's lines have three lengths, and it found collisions within 1,000 seeds. It remains the check that an open file is not truncated. |
+| XXH3 of all text | Its state cannot continue from a stored value. |
+| **CRC-64 of all text** | Chosen. It is computed from the bytes that were sent, so a truncation cannot falsify it. |
+
+A finished file is not read again while its size, head, tail and modification time stay. One from before the first start is known
+only by those. A lease is a hint: it decides when a cut last line is rejected, and the position stays before that line.
+
+**Cost.** A file of 500 MB into a mock server, three runs each, alternately, at a load average of 30 to 60. The new build was at -O1
+without the profile and 4.0.0 was the release build, so these are upper bounds.
+
+| | 4.0.0 | now |
+|---|---|---|
+| the whole file | 2.7 to 3.0 s | 3.4 to 4.2 s |
+| from a restart to the next line, with the file in the page cache | 0.24 s | 0.57 to 0.71 s |
+
+## The model test
+
+`followed_log_model_test.cpp` draws the rotation, names, compression, links, equal heads, holes, reordered writes, leases, stops and
+outages, on real files and a simulated clock. The old logic, given that clock, passed 46 of the first 100 seeds: 38 skipped a line and 1
+invented one. The final code passes seeds 6,000,000 to 6,009,999. Each earlier run of up to 10,000 new seeds had one to six failures,
+so more may remain. My wrong guesses, which it found:
+
+- A position before its line end also matches a longer line of another file, whose rest then became a row.
+- Deferring a copy of the live file by its head and tail deferred another file for good.
+- Verifying a file during its truncation erased the position that its copy needed.
+- A file that had been idle for 5 s without a lease owed nothing. Its writer then continued during a stop. Now it must be deleted too.
+- The rest of a cut row can pass over an empty file.
+
+The model permits a false gap and reordering in one case: `copytruncate` of a file whose successor has the same head and tail.
+
+## What stays open
+
+A file that is written and deleted during a stop may leave no trace. `copytruncate` can lose the start of a row after a copy that
+ends with a whole line. I rejected the first row after a truncation whenever the writer had been seen to split a line. With real
+logrotate and a buffered writer, that rejected valid rows in 6 of 6 runs, so I undid it.
