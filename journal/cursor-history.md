@@ -6,13 +6,12 @@ have. Release 4.0 refuses a cursor with a further word, and runs beside 4.1 in t
 | option | verdict |
 |---|---|
 | Wait for cluster version 5. | It leaves a wrong answer. |
-| Put the id where 4.0 ignores it. | 4.0 uses each word. Only the letter case of the digits is free, and a cursor need not have enough letters. |
 | Refuse a cursor whose own event is absent. | It misses a rollback that kept that event, and a scan's event may have been erased. |
-| Append the id while no node has registered with 3.x or 4.0, apart from drained and empty ones. | Chosen. Every node accepts both forms, and the topology already has each binary version. |
+| Append the id while no node has registered with 3.x or 4.0. | Built first. A replaced node of 4.0 disabled it for good, and after that fix the gate's rollback test failed: the first node that returns to the old release refuses the cursors in flight. |
+| Put the id into the letter case of the digits, which the earlier releases ignore. | Chosen. It needs no knowledge of the other nodes, and also protects a mixed cluster. |
 
-The first version counted replaced nodes too, so one that was switched off under 4.0 disabled the check for good.
-
-What remains is a cursor that was issued before a node returned to 4.0. That node gives it a 400, and accepts it without its last 16 characters.
+A cursor has a varying number of letters, so a replica compares as many bits as it has. With the 48 or more random digits of the tie breaker and the
+cluster id, a lost history passes with a probability of about (13/16)^48 = 5e-5 or less, by calculation. A cursor in lower case is not checked.
 
 The cursor's record is a second field of `ReadOptions`. Using only the later of it and the token would miss a lost cursor beside a new
 token, and a lost token beside a new cursor.

@@ -15,6 +15,8 @@ namespace waybill {
 namespace {
 
 constexpr size_t kHexWordSize = 16;
+// Above the size of each kind's prefix, whose letter case matters.
+constexpr size_t kMaxPrefixSize = 20;
 constexpr char kTokenSeparator = '-';
 constexpr char kTieCountSeparator = '_';
 
@@ -91,12 +93,11 @@ StatusOr<proto::LogPosition> ParseToken(std::string_view token, ClusterId cluste
   return position;
 }
 
-std::string FormatCursorToken(ClusterId cluster_id, LogIndex manifest_version,
-                              uint64_t history_id) {
-  return kTokenSeparator + FormatToken(cluster_id, manifest_version, history_id);
+std::string FormatCursorToken(ClusterId cluster_id, LogIndex manifest_version) {
+  return kTokenSeparator + FormatToken(cluster_id, manifest_version);
 }
 
-StatusOr<proto::LogPosition> ConsumeCursorToken(std::string_view& cursor, ClusterId cluster_id) {
+StatusOr<LogIndex> ConsumeCursorToken(std::string_view& cursor, ClusterId cluster_id) {
   const size_t separator_index = cursor.find(kTokenSeparator);
   // Without its cluster, the position may mean another one here, and the page repeat events.
   if (separator_index == std::string_view::npos) {
@@ -107,8 +108,7 @@ StatusOr<proto::LogPosition> ConsumeCursorToken(std::string_view& cursor, Cluste
   }
   std::string_view token = cursor.substr(separator_index + 1);
   const auto words = ConsumeHexWords<2>(token, "");
-  const uint64_t history_id = ParseHex64(token).value_or(0);
-  if (!words || (!token.empty() && history_id == 0)) {
+  if (!words || !token.empty()) {
     return MakeError(StatusCode::kInvalidArgument, "cursor {} is not a next_cursor",
                      QuoteText(cursor));
   }
@@ -120,10 +120,26 @@ StatusOr<proto::LogPosition> ConsumeCursorToken(std::string_view& cursor, Cluste
                      QuoteText(cursor), cursor_cluster_id, cluster_id);
   }
   cursor = cursor.substr(0, separator_index);
-  proto::LogPosition position;
-  position.set_index(version);
-  position.set_history_id(history_id);
-  return position;
+  return version;
+}
+
+void EmbedHistoryId(uint64_t history_id, std::string& cursor) {
+  for (size_t index = kMaxPrefixSize; index < cursor.size(); ++index) {
+    if (!absl::ascii_isalpha(cursor[index])) continue;
+    if (history_id & 1) cursor[index] = absl::ascii_toupper(cursor[index]);
+    history_id >>= 1;
+  }
+}
+
+uint64_t ExtractHistoryBits(std::string_view cursor) {
+  uint64_t bits = 0;
+  uint64_t next_bit = 1;
+  for (size_t index = kMaxPrefixSize; index < cursor.size() && next_bit << 1 != 0; ++index) {
+    if (!absl::ascii_isalpha(cursor[index])) continue;
+    if (absl::ascii_isupper(cursor[index])) bits |= next_bit;
+    next_bit <<= 1;
+  }
+  return bits == 0 ? 0 : bits | next_bit;
 }
 
 std::string FormatTieCount(uint64_t tie_count) {

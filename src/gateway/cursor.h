@@ -20,11 +20,15 @@ StatusOr<proto::LogPosition> ParseToken(std::string_view token, ClusterId cluste
 
 // The cursor of a timeline or a scan is a position, followed by the token of the page's manifest
 // version. Returns that suffix.
-std::string FormatCursorToken(ClusterId cluster_id, LogIndex manifest_version,
-                              uint64_t history_id = 0);
-// Removes the suffix from cursor, and returns its record. Fails without a suffix, and if another
+std::string FormatCursorToken(ClusterId cluster_id, LogIndex manifest_version);
+// Removes the suffix from cursor, and returns its version. Fails without a suffix, and if another
 // cluster issued it, since a restore changes the positions of equal times.
-StatusOr<proto::LogPosition> ConsumeCursorToken(std::string_view& cursor, ClusterId cluster_id);
+StatusOr<LogIndex> ConsumeCursorToken(std::string_view& cursor, ClusterId cluster_id);
+// Earlier releases refuse a further word, but ignore the case of hexadecimal digits. So each letter
+// of a whole cursor carries one bit of the history id (journal/cursor-history.md).
+void EmbedHistoryId(uint64_t history_id, std::string& cursor);
+// Returns the low bits of that id, below a further bit that is set, or 0 if cursor has none.
+uint64_t ExtractHistoryBits(std::string_view cursor);
 
 // Returns the suffix of an export cursor, which is empty for a tie_count of 0.
 std::string FormatTieCount(uint64_t tie_count);

@@ -45,23 +45,6 @@ Status LoadTimeRange(const Parameters& parameters, proto::ReadOptions& options) 
   return OkStatus();
 }
 
-// A node of release 3 or 4.0 refuses a cursor with a history id. A replaced one never upgrades.
-bool AcceptsCursorHistory(const Topology& topology) {
-  const proto::Topology& message = topology.GetMessage();
-  const auto is_replaced = [&](NodeId id) {
-    return std::ranges::count(message.drained_node_ids(), id) > 0 &&
-           std::ranges::none_of(message.shards(), [id](const proto::Shard& shard) {
-             return std::ranges::count(shard.replicas(), id, &proto::ReplicaAssignment::node_id) >
-                    0;
-           });
-  };
-  return std::ranges::none_of(message.processes(), [&](const proto::Process& process) {
-    const std::string_view version = process.binary_version();
-    return process.role() == proto::ROLE_NODE &&
-           (version.starts_with("3.") || version.starts_with("4.0.")) && !is_replaced(process.id());
-  });
-}
-
 }  // namespace
 
 Status LoadReadOptions(const EndpointCall& call, proto::ReadOptions& options) {
@@ -87,17 +70,19 @@ void IntersectTimeRange(TimeRange times, proto::ReadOptions& options) {
   ToProto(times, options.mutable_time_range());
 }
 
-std::string MakeCursorSuffix(const EndpointCall& call, const proto::LogPosition& read_position) {
-  const bool has_history_id = AcceptsCursorHistory(*call.router.GetTopology());
-  return FormatCursorToken(call.cluster_id, read_position.index(),
-                           has_history_id ? read_position.history_id() : 0);
+std::string MakeCursorSuffix(const EndpointCall& call, LogIndex manifest_version) {
+  return FormatCursorToken(call.cluster_id, manifest_version);
 }
 
 StatusOr<LogIndex> ConsumeCursorSuffix(const EndpointCall& call, std::string_view& cursor,
                                        proto::ReadOptions& options) {
-  ASSIGN_OR_RETURN(const proto::LogPosition position, ConsumeCursorToken(cursor, call.cluster_id));
-  if (position.history_id() != 0) *options.mutable_cursor_position() = position;
-  return position.index();
+  const uint64_t history_bits = ExtractHistoryBits(cursor);
+  ASSIGN_OR_RETURN(const LogIndex version, ConsumeCursorToken(cursor, call.cluster_id));
+  if (history_bits != 0) {
+    options.mutable_cursor_position()->set_index(version);
+    options.mutable_cursor_position()->set_history_id(history_bits);
+  }
+  return version;
 }
 
 std::string GetCursorContext(const EndpointCall& call) {

@@ -17,7 +17,7 @@ Status LoadReadOptions(const EndpointCall& call, proto::ReadOptions& options);
 void IntersectTimeRange(TimeRange times, proto::ReadOptions& options);
 
 // Returns what follows the position in the next_cursor of a page of manifest_version.
-std::string MakeCursorSuffix(const EndpointCall& call, const proto::LogPosition& read_position);
+std::string MakeCursorSuffix(const EndpointCall& call, LogIndex manifest_version);
 // Removes that suffix from cursor, and returns its version. A replica then refuses options if its
 // log lacks the cursor's record.
 StatusOr<LogIndex> ConsumeCursorSuffix(const EndpointCall& call, std::string_view& cursor,

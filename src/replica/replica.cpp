@@ -1,6 +1,7 @@
 #include "replica/replica.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "manifest/pending_parts.h"
 #include "replica/erasure_loader.h"
@@ -22,15 +23,16 @@ constexpr Duration kInsertSyncTimeout = 3s;
 
 // Returns whether the token is known to be from this log's history. Fails if it is known not to be.
 StatusOr<bool> CheckTokenHistory(const NodeContext& context, const ShardState& state,
-                                 const proto::LogPosition& token, std::string_view token_name) {
+                                 const proto::LogPosition& token, uint64_t id_mask,
+                                 std::string_view token_name) {
   using enum LogHistory::TokenState;
   LogHistory::TokenState token_state =
-      context.log_history.ClassifyToken(token, state.GetPosition());
+      context.log_history.ClassifyToken(token, state.GetPosition(), id_mask);
   // The reply to another shard's commit may be the node's only news of a takeover.
   for (const ShardState* other : context.shard_states) {
     if (token_state != kUnknown) break;
     if (other->IsCaughtUp()) {
-      token_state = context.log_history.ClassifyToken(token, other->GetPosition());
+      token_state = context.log_history.ClassifyToken(token, other->GetPosition(), id_mask);
     }
   }
   if (token_state != kLost) return token_state == kValid;
@@ -38,15 +40,19 @@ StatusOr<bool> CheckTokenHistory(const NodeContext& context, const ShardState& s
                    "the {} is from a history that the log lacks: it has no record {:#x} with "
                    "history id {:016x}; if etcd was restored from a copy, run `waybill recover "
                    "--force`",
-                   token_name, token.index(), token.history_id());
+                   token_name, token.index(), token.history_id() & id_mask);
 }
 
 StatusOr<bool> CheckHistories(const NodeContext& context, const ShardState& state,
                               const proto::ReadOptions& options) {
-  ASSIGN_OR_RETURN(const bool is_known_token,
-                   CheckTokenHistory(context, state, options.token_position(), "token"));
-  ASSIGN_OR_RETURN(const bool is_known_cursor,
-                   CheckTokenHistory(context, state, options.cursor_position(), "cursor"));
+  ASSIGN_OR_RETURN(
+      const bool is_known_token,
+      CheckTokenHistory(context, state, options.token_position(), UINT64_MAX, "token"));
+  // A cursor has only the bits of the id below its highest set bit.
+  const uint64_t cursor_mask = std::bit_floor(options.cursor_position().history_id()) - 1;
+  ASSIGN_OR_RETURN(
+      const bool is_known_cursor,
+      CheckTokenHistory(context, state, options.cursor_position(), cursor_mask, "cursor"));
   return is_known_token && is_known_cursor;
 }
 

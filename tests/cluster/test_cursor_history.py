@@ -15,8 +15,6 @@ from harness.snapshots import restore_snapshot, save_snapshot
 from harness.waiting import wait_until
 
 KINDS = ["timeline", "scan", "latest"]
-# A cluster id, a log index and a history id.
-FULL_TOKEN_SIZE = 48
 RETRACTION_ROUND_COUNT = 18
 
 
@@ -42,7 +40,7 @@ def test_page_cursor_of_a_rolled_back_history_is_refused(new_cluster, tmp_path):
     save_paged_events(new_cluster)
     cursors = {kind: read_first_cursor(api, kind) for kind in KINDS}
     restore_snapshot(new_cluster, tmp_path, should_recover=False)
-    last_index = max(cursor.split("-")[1][16:32] for cursor in cursors.values())
+    last_index = max(cursor.lower().split("-")[1][16:32] for cursor in cursors.values())
 
     def pass_last_index():
         token = api.save_events(make_batch(1))["token"]
@@ -56,24 +54,14 @@ def test_page_cursor_of_a_rolled_back_history_is_refused(new_cluster, tmp_path):
 
 def test_pages_continue_between_release_4_0_and_this_one(new_cluster):
     cluster = new_cluster
-    cluster.bring_up("--shards", 1, "--spare-nodes", 1, "--binary", get_release_binary(4))
+    cluster.bring_up("--shards", 1, "--binary", get_release_binary(4))
     save_paged_events(cluster)
-    # It stays registered with release 4.0.
-    run_operation(cluster, "node", "drain", "node-3")
-    cluster.run_command("local", "stop", "node-3")
     apis = [cluster.get_api(f"node-{index}") for index in range(3)]
 
     def restart_node(name, binary_path):
         cluster.run_command("local", "stop", name)
         cluster.run_command("local", "start", name, "--binary", binary_path)
         wait_until(cluster.get_api(name).is_ready, f"the readiness of {name}")
-
-    def wait_for_token_size(size):
-        def has_size():
-            cursors = [read_first_cursor(api, kind) for api in apis for kind in KINDS]
-            return {len(cursor.split("-")[1]) for cursor in cursors} == {size}
-
-        wait_until(has_size, f"tokens of {size} characters")
 
     def assert_pages_continue():
         for first_api, second_api, kind in itertools.product(apis, apis, KINDS):
@@ -89,10 +77,11 @@ def test_pages_continue_between_release_4_0_and_this_one(new_cluster):
     restart_node("node-1", BINARY_PATH)
     assert_pages_continue()
     restart_node("node-2", BINARY_PATH)
-    wait_for_token_size(FULL_TOKEN_SIZE)
     assert_pages_continue()
+    cursors = {kind: read_first_cursor(apis[0], kind) for kind in KINDS}
     restart_node("node-0", get_release_binary(4))
-    wait_for_token_size(FULL_TOKEN_SIZE - 16)
+    for kind, cursor in cursors.items():
+        assert len(request_page(apis[0], kind, cursor=cursor).parse_json()["events"]) == 1
     assert_pages_continue()
 
 

@@ -10,8 +10,6 @@ from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.operations import (
     run_operation,
 )
-from harness.releases import get_release_binary
-from harness.upgrades import replace_binary
 from harness.waiting import wait_until
 
 
@@ -51,14 +49,3 @@ def test_feed_page_costs_no_more_within_a_large_shipment(new_cluster):
     spread_seconds, seconds = measure_page_seconds(event_count // 10), measure_page_seconds(1)
     with expect_known_issue():
         assert seconds <= max_slowdown * spread_seconds
-
-
-@mark_known_issue("release 4.0 parses no history id in a cursor, and has no unused word for it")
-def test_page_cursor_outlives_a_rollback_to_release_4_0(new_cluster):
-    new_cluster.bring_up("--shards=1")
-    api = new_cluster.get_api()
-    api.save_events([make_event("A"), make_event("A", 1)])
-    cursor = api.get_timeline("A", limit=1, consistency="strong")["next_cursor"]
-    replace_binary(new_cluster, get_release_binary(4))
-    with expect_known_issue():
-        api.get_timeline("A", cursor=cursor)

@@ -105,6 +105,7 @@ StatusOr<std::string> RenderPage(const RowPage& page, std::string_view cursor_pr
     std::string cursor =
         fmt::format("{}{}{}", cursor_prefix,
                     FormatScanCursor(last_key, page.GetOrder().is_descending), cursor_suffix);
+    EmbedHistoryId(page.GetReadPosition().history_id(), cursor);
     json +=
         fmt::format(R"(,"next_cursor":"{}")", scope.SealCursor(std::move(cursor), cursor_context));
   }
@@ -161,7 +162,7 @@ EndpointResult AnswerQuery(EndpointCall& call, QueryBody body, Duration timeout)
                         prefix = std::move(cursor_prefix),
                         suffix =
                             (should_count_ties ? FormatCursorTies(page->SummarizeLastTies()) : "") +
-                            MakeCursorSuffix(call, page->GetReadPosition())] {
+                            MakeCursorSuffix(call, page->GetReadPosition().index())] {
       return RenderPage(*page, prefix, suffix, scope, context);
     };
     CO_ASSIGN_OR_RETURN(response.body, co_await RunQueryJob(call.runtime.workers, Lane::kCompute,

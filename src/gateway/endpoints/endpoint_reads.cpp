@@ -68,11 +68,13 @@ StatusOr<ServerResponse> RenderTimeline(const EndpointCall& call,
   body += ']';
   if (page.has_more()) {
     const bool should_count_ties = call.router.GetTopology()->HasFeature(kOrderStampFeature);
+    const proto::LogPosition read_position = GetReadPosition(page);
     std::string cursor = fmt::format(
         "{}{}{}",
         FormatTimelineCursor(rows.back(), page.last_order_version(), request.is_descending()),
         should_count_ties ? FormatCursorTies(SummarizeLastTies(request, page, rows)) : "",
-        MakeCursorSuffix(call, GetReadPosition(page)));
+        MakeCursorSuffix(call, read_position.index()));
+    EmbedHistoryId(read_position.history_id(), cursor);
     body += fmt::format(R"(,"next_cursor":"{}")",
                         call.scope.SealCursor(std::move(cursor), GetCursorContext(call)));
   }

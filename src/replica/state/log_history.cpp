@@ -37,21 +37,23 @@ std::optional<proto::LogPosition> LogHistory::FindTokenPosition(
 }
 
 LogHistory::TokenState LogHistory::ClassifyToken(const proto::LogPosition& token,
-                                                 const proto::LogPosition& known_position) const {
+                                                 const proto::LogPosition& known_position,
+                                                 uint64_t id_mask) const {
   const uint64_t token_id = token.history_id();
+  const auto is_token_id = [&](uint64_t id) { return ((id ^ token_id) & id_mask) == 0; };
   if (token_id == 0 || GetEpoch(token.index()) < GetEpoch(known_position.index())) {
     return TokenState::kValid;
   }
   if (const uint64_t history_id = FindHistoryId(token.index(), known_position); history_id != 0) {
-    return history_id == token_id ? TokenState::kValid : TokenState::kLost;
+    return is_token_id(history_id) ? TokenState::kValid : TokenState::kLost;
   }
   // One run never spans a restore of etcd.
-  if (token_id == known_position.history_id() || token_id == GetLastHistoryId() ||
+  if (is_token_id(known_position.history_id()) || is_token_id(GetLastHistoryId()) ||
       (!runs_.empty() && token.index() < runs_.front().index())) {
     return TokenState::kValid;
   }
   // The token's index is within or after the last run, so an earlier run has ended before it.
-  const bool has_ended = std::ranges::count(runs_, token_id, &proto::LogPosition::history_id) > 0;
+  const bool has_ended = std::ranges::any_of(runs_, is_token_id, &proto::LogPosition::history_id);
   return has_ended ? TokenState::kLost : TokenState::kUnknown;
 }
 

@@ -31,9 +31,11 @@ class LogHistory {
     // The token's run may be newer than the list, or belong to a history that the log lacks.
     kUnknown,
   };
-  // known_position is as in FindHistoryId, and not before this process's registration.
+  // known_position is as in FindHistoryId, and not before this process's registration. Only the
+  // bits of the history ids in id_mask are compared.
   TokenState ClassifyToken(const proto::LogPosition& token,
-                           const proto::LogPosition& known_position) const;
+                           const proto::LogPosition& known_position,
+                           uint64_t id_mask = UINT64_MAX) const;
 
  private:
   std::vector<proto::LogPosition> runs_;
