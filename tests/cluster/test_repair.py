@@ -307,7 +307,9 @@ def test_purge_deletes_only_the_selected_entries(cluster):
     assert "--all" in cluster.run_command("quarantine", "purge", expected_exit_code=1).stderr
     cluster.run_command("quarantine", "purge", "--all", first_entry["id"], expected_exit_code=2)
     for entry_id in ("../../decoy", str(decoy_path.with_suffix("")), "", "*"):
-        cluster.run_command("quarantine", "purge", entry_id, expected_exit_code=1 if entry_id else 2)
+        cluster.run_command(
+            "quarantine", "purge", entry_id, expected_exit_code=1 if entry_id else 2
+        )
         body = {"node": "node-0", "id": entry_id}
         assert post_json(cluster, "/v1/quarantine/purge", body).parse_json()["entries"] == []
         assert post_json(cluster, "/v1/quarantine/inspect", body).parse_json()["failure"]
