@@ -151,7 +151,7 @@ std::vector<std::string> MakeHttpSeeds() {
       FormatGetRequest("/v1/cluster", "Connection: close\r\n"),
       FormatPostRequest("/v1/events?on_invalid=report", line + "{\n",
                         "Content-Type: application/x-ndjson\r\nExpect: 100-continue\r\n"),
-      FormatPostRequest("/v1/shipments/latest", R"({"shipment_ids":["S0",17],"to":null})",
+      FormatPostRequest("/v1/shipments/latest", R"({"shipment_ids":["S0",17],"to":1772716680000})",
                         kJsonHeader),
       FormatPostRequest("/v1/query?token=" + cursors[0],
                         R"({"aggregates":["count"],"from":"2026-03-05T00:00:00Z"})", kJsonHeader),
