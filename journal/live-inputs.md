@@ -50,7 +50,7 @@ other processes that share it.
 
 ## Kafka
 
-librdkafka commits stored offsets itself, also before a rebalance, and refuses to store one for a revoked partition. So there
+Until 4.1, librdkafka committed the stored offsets itself; [kafka-truncation.md](kafka-truncation.md) has what replaced that. There
 is no rebalance callback. An unknown consumer error stops the command, since the library may skip records after one.
 
 One million events (138 MiB) from the mock cluster into a mock server, first to last request, three runs each, alternately,

@@ -1,9 +1,9 @@
-# Records that replace a truncated end of a Kafka log are skipped
+# Records that replaced a truncated end of a Kafka log were skipped
 
-Found by an independent model tester, with a proxy before librdkafka's mock cluster. Open.
+Found by an independent model tester, with a proxy before librdkafka's mock cluster.
 
 - **Symptom.** A log of 1,000 consumed records returned to 600 and got 1,000 new ones. 400 were never stored, with no message.
-- **Cause.** The position is an offset alone. It takes a loss in Kafka: an unclean leader election, or a power loss of all replicas.
-- **Options, none built.** Leader epochs need librdkafka 2.1, and Debian 12 has 2.0.2. A digest of the last record in the offset's metadata would cover
-  a restart, but not a consumer that is running, because the library reconnects unnoticed.
-- **Test.** `test_records_that_replace_a_truncated_log_are_stored`, an expected failure.
+- **Cause.** The position was an offset alone. It takes a loss in Kafka: an unclean leader election, or a power loss of all replicas.
+- **Fix.** An offset is committed only after a second read has returned the same records, and the commit has a digest of the last one. See [kafka-truncation.md](../kafka-truncation.md).
+- **Cost.** Each record is fetched twice.
+- **Test.** `test_ingest_kafka_truncation.py`.

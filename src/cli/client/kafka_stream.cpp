@@ -12,6 +12,7 @@
 #include <span>
 #include <thread>
 
+#include "cli/client/kafka_committer.h"
 #include "event/byte_search.h"
 #include "event/event_limits.h"
 #include "event/input/record_reader.h"
@@ -24,13 +25,6 @@ namespace {
 
 using std::chrono::steady_clock;
 
-template <typename Object, void (*kDestroy)(Object*)>
-using KafkaPointer = std::unique_ptr<Object, decltype([](Object* object) { kDestroy(object); })>;
-using Config = KafkaPointer<rd_kafka_conf_t, rd_kafka_conf_destroy>;
-using Consumer = KafkaPointer<rd_kafka_t, rd_kafka_destroy>;
-using Message = KafkaPointer<rd_kafka_message_t, rd_kafka_message_destroy>;
-using PartitionList =
-    KafkaPointer<rd_kafka_topic_partition_list_t, rd_kafka_topic_partition_list_destroy>;
 using Setting = std::pair<std::string, std::string>;
 using ErrorText = std::array<char, 512>;
 // The next offset of each partition.
@@ -76,16 +70,15 @@ void PrintLogLine(const rd_kafka_t* /*consumer*/, int level, const char* /*facil
   if (level != LOG_INFO) PrintDiagnostic("kafka: " + EscapeText(text));
 }
 
-StatusOr<Config> BuildConfig(const KafkaOptions& options) {
-  // The library commits only the offsets that ReleaseBatches stores, also before a rebalance.
+StatusOr<KafkaConfig> BuildConfig(const KafkaOptions& options) {
+  // Only KafkaCommitter commits offsets.
   const std::vector<Setting> fixed_settings = {{"bootstrap.servers", options.brokers},
                                                {"group.id", options.group},
                                                {"enable.auto.offset.store", "false"},
-                                               {"enable.auto.commit", "true"}};
+                                               {"enable.auto.commit", "false"}};
   std::vector<Setting> settings = {
       {"client.id", "waybill"},
       {"auto.offset.reset", "earliest"},
-      {"auto.commit.interval.ms", "1000"},
       {"check.crcs", "true"},
       // Once its queue is full, the library fetches nothing for a second.
       {"queued.min.messages", "1000000"},
@@ -101,10 +94,34 @@ StatusOr<Config> BuildConfig(const KafkaOptions& options) {
     settings.push_back(setting);
   }
   settings.insert(settings.end(), fixed_settings.begin(), fixed_settings.end());
-  Config config(rd_kafka_conf_new());
+  KafkaConfig config(rd_kafka_conf_new());
   for (const Setting& setting : settings) RETURN_IF_ERROR(SetOption(*config, setting));
   rd_kafka_conf_set_log_cb(config.get(), PrintLogLine);
   return config;
+}
+
+StatusOr<KafkaConsumer> CreateConsumer(KafkaConfig config) {
+  ErrorText text{};
+  KafkaConsumer consumer(rd_kafka_new(RD_KAFKA_CONSUMER, config.get(), text.data(), text.size()));
+  if (!consumer) {
+    return MakeError(StatusCode::kInvalidArgument, "cannot create the Kafka consumer: {}",
+                     text.data());
+  }
+  std::ignore = config.release();  // The consumer owns it.
+  rd_kafka_poll_set_consumer(consumer.get());
+  return consumer;
+}
+
+// The reader of KafkaCommitter. The group's member logs the state of the same brokers.
+StatusOr<KafkaConsumer> CreateReader(const rd_kafka_conf_t& member_config) {
+  KafkaConfig config(rd_kafka_conf_dup(&member_config));
+  const std::vector<Setting> settings = {{"auto.offset.reset", "earliest"},
+                                         {"enable.partition.eof", "true"},
+                                         {"fetch.min.bytes", "1"},
+                                         {"fetch.wait.max.ms", "100"},
+                                         {"log_level", "0"}};
+  for (const Setting& setting : settings) RETURN_IF_ERROR(SetOption(*config, setting));
+  return CreateConsumer(std::move(config));
 }
 
 // After any other error the library may skip records, as it does those with a wrong checksum.
@@ -138,7 +155,7 @@ bool IsSingleObjectLine(std::string_view text) {
 }
 
 Status SubscribeToTopic(rd_kafka_t& consumer, const std::string& topic) {
-  const PartitionList topics(rd_kafka_topic_partition_list_new(1));
+  const KafkaPartitionList topics(rd_kafka_topic_partition_list_new(1));
   rd_kafka_topic_partition_list_add(topics.get(), topic.c_str(), RD_KAFKA_PARTITION_UA);
   const rd_kafka_resp_err_t error = rd_kafka_subscribe(&consumer, topics.get());
   if (error == RD_KAFKA_RESP_ERR_NO_ERROR) return OkStatus();
@@ -171,20 +188,22 @@ StatusOr<std::vector<std::string>> SplitValues(std::string_view text) {
 
 class KafkaStream final : public BatchStream {
  public:
-  KafkaStream(Consumer consumer, std::string topic, size_t max_event_count)
+  KafkaStream(KafkaConsumer consumer, KafkaConsumer reader, std::string topic, size_t max_event_count)
       : consumer_(std::move(consumer)),
         topic_(std::move(topic)),
+        committer_(std::make_unique<KafkaCommitter>(*consumer_, std::move(reader), topic_)),
         max_event_count_(max_event_count) {}
   ~KafkaStream() override {
     if (next_poll_.valid()) next_poll_.wait();
     unchecked_message_.reset();
     // The last commit waits for the broker without a limit, and its loss only repeats records.
-    std::packaged_task<void(Consumer)> close_consumer([](Consumer consumer) {
+    std::packaged_task<void()> close_consumer([consumer = std::move(consumer_), committer = std::move(committer_)]() mutable {
+      committer.reset();
       rd_kafka_consumer_close(consumer.get());
       consumer.reset();
     });
     const std::future<void> completion = close_consumer.get_future();
-    std::thread(std::move(close_consumer), std::move(consumer_)).detach();
+    std::thread(std::move(close_consumer)).detach();
     completion.wait_for(kCloseTimeout);
   }
 
@@ -195,8 +214,8 @@ class KafkaStream final : public BatchStream {
       batches_ = std::move(result.batches);
       error_ = std::move(result.status);
       for (std::string& description : result.gaps) AddGap(std::move(description));
-      if (!result.offsets.empty()) {
-        offsets_.AddPosition(batch_index_ + batches_.size() - 1, std::move(result.offsets));
+      if (!result.records.empty()) {
+        offsets_.AddPosition(batch_index_ + batches_.size() - 1, std::move(result.records));
       }
       // Polling costs as much as the caller's work on a batch, so they overlap.
       if (error_.ok())
@@ -213,15 +232,7 @@ class KafkaStream final : public BatchStream {
   }
 
   Status ReleaseBatches(uint64_t end_index) override {
-    while (CanReleaseBatches(end_index)) {
-      const PartitionList partitions(rd_kafka_topic_partition_list_new(0));
-      for (const auto& [partition, offset] : offsets_.TakeOldestPosition()) {
-        rd_kafka_topic_partition_list_add(partitions.get(), topic_.c_str(), partition)->offset =
-            offset;
-      }
-      // It refuses a revoked partition, whose next owner then sends those records again.
-      rd_kafka_offsets_store(consumer_.get(), partitions.get());
-    }
+    while (CanReleaseBatches(end_index)) committer_->AddStoredRecords(offsets_.TakeOldestPosition());
     return OkStatus();
   }
 
@@ -230,7 +241,7 @@ class KafkaStream final : public BatchStream {
  private:
   struct PollResult {
     std::deque<InputBatch> batches;  // Each invalid record alone, and then the valid ones.
-    Offsets offsets;
+    RecordDigests records;
     std::vector<std::string> gaps;
     Status status;
   };
@@ -242,7 +253,7 @@ class KafkaStream final : public BatchStream {
     batch.body.reserve(last_body_size_ + last_body_size_ / 8);
     for (size_t count = 0; count < max_event_count_ && !IsBatchFull(batch) &&
                            result.batches.size() < kMaxInvalidRecordCount;) {
-      Message message = std::move(unchecked_message_);
+      KafkaMessage message = std::move(unchecked_message_);
       if (!message) message.reset(rd_kafka_consumer_poll(consumer_.get(), 0));
       if (!message && steady_clock::now() < deadline) {
         message.reset(rd_kafka_consumer_poll(
@@ -260,7 +271,7 @@ class KafkaStream final : public BatchStream {
       }
       ++count;
       AppendRecord(*message, batch, result.batches);
-      result.offsets[message->partition] = message->offset + 1;
+      result.records[message->partition].push_back(ComputeRecordDigest(*message));
     }
     if (!unchecked_message_) UpdateNextOffsets();
     last_body_size_ = batch.body.size();
@@ -291,7 +302,7 @@ class KafkaStream final : public BatchStream {
         message.offset > next_offset ? GetFirstOffset(message.partition) : 0;
     if (first_offset > 0 && first_offset > next_offset) {
       // Another member, or an earlier command, may have consumed the records since next_offset.
-      const PartitionList partitions(rd_kafka_topic_partition_list_new(1));
+      const KafkaPartitionList partitions(rd_kafka_topic_partition_list_new(1));
       const rd_kafka_topic_partition_t& committed =
           *rd_kafka_topic_partition_list_add(partitions.get(), topic_.c_str(), message.partition);
       if (rd_kafka_committed(consumer_.get(), partitions.get(), kOffsetFetchTimeoutMs) !=
@@ -312,7 +323,7 @@ class KafkaStream final : public BatchStream {
 
   // The library's positions also pass the markers of transactions, which it does not return.
   void UpdateNextOffsets() {
-    const PartitionList partitions(rd_kafka_topic_partition_list_new(int(next_offsets_.size())));
+    const KafkaPartitionList partitions(rd_kafka_topic_partition_list_new(int(next_offsets_.size())));
     for (const auto& [partition, offset] : next_offsets_) {
       rd_kafka_topic_partition_list_add(partitions.get(), topic_.c_str(), partition);
     }
@@ -361,14 +372,15 @@ class KafkaStream final : public BatchStream {
 
   static constexpr size_t kMaxInvalidRecordCount = 100;
 
-  Consumer consumer_;
+  KafkaConsumer consumer_;
   std::string topic_;
+  std::unique_ptr<KafkaCommitter> committer_;
   size_t max_event_count_;
   std::deque<InputBatch> batches_;  // Polled, and not yet returned.
   Status error_;                    // Follows batches_.
-  ResumeQueue<Offsets> offsets_;
+  ResumeQueue<RecordDigests> offsets_;
   Offsets next_offsets_;       // After the last polled record, or -1.
-  Message unchecked_message_;  // It has been polled, and CheckForGap has failed.
+  KafkaMessage unchecked_message_;  // It has been polled, and CheckForGap has failed.
   size_t last_body_size_ = 0;
   std::atomic<uint64_t> read_size_ = 0;
   std::future<PollResult> next_poll_;
@@ -383,17 +395,11 @@ StatusOr<std::unique_ptr<BatchStream>> OpenKafkaStream(const KafkaOptions& optio
     return MakeError(StatusCode::kInvalidArgument, "--topic {} is a pattern; expected one name",
                      options.topic);
   }
-  ASSIGN_OR_RETURN(Config config, BuildConfig(options));
-  ErrorText text{};
-  Consumer consumer(rd_kafka_new(RD_KAFKA_CONSUMER, config.get(), text.data(), text.size()));
-  if (!consumer) {
-    return MakeError(StatusCode::kInvalidArgument, "cannot create the Kafka consumer: {}",
-                     text.data());
-  }
-  std::ignore = config.release();  // The consumer owns it.
-  rd_kafka_poll_set_consumer(consumer.get());
+  ASSIGN_OR_RETURN(KafkaConfig config, BuildConfig(options));
+  ASSIGN_OR_RETURN(KafkaConsumer reader, CreateReader(*config));
+  ASSIGN_OR_RETURN(KafkaConsumer consumer, CreateConsumer(std::move(config)));
   RETURN_IF_ERROR(SubscribeToTopic(*consumer, options.topic));
-  return std::make_unique<KafkaStream>(std::move(consumer), options.topic, max_event_count);
+  return std::make_unique<KafkaStream>(std::move(consumer), std::move(reader), options.topic, max_event_count);
 }
 
 }  // namespace waybill
