@@ -87,4 +87,5 @@ tools, so without confirmation it leaves a regular step to the driver, and delet
 
 A tester suspected that a killed `backup delete` leaves its backup listed as if it were whole. The command was killed before each
 of its five removals. Before the first, the backup was listed and passed `backup verify`. Before the second, `backup list` called
-it unreadable and exited with 1, because the descriptor goes first. After that it was not listed.
+it unreadable and exited with 1, because the descriptor goes first. After that it was not listed. I took that for harmless, but a restore still selected it: see
+[the bug](bugs/killed-deletion-leaves-latest-backup.md).

@@ -48,6 +48,24 @@ production's path, and production's backups then restored 40 of 100 events. The 
 of the owner ends the permission. A full clone with the wrong path can still record its erasures before that backup. The command's error
 then says how to undo it, the owner's next backup fails, and a restore counts the omitted events as `erased`. Only a new flag would close that.
 
+## A clone of a live cluster
+
+Take a cluster that is restored from a directory, erases a shipment and runs `backup` with that path, and then a restore into a third cluster.
+If the first has replaced a lost owner, the restore must succeed without the shipment. If it is a clone beside a live owner, it must return the
+shipment or refuse. The commands, the directory and all that these two clusters can see are the same in both histories. The owner need not
+be running in the second, and may be in the first, so not even a probe of it would tell them apart. No rule gives both results; only a further
+statement by the operator, such as a flag, could.
+
+The histories differ from the moment at which the owner acts, and from there on nothing is omitted silently:
+
+| the owner | result |
+|---|---|
+| Is the target of the restore | The restore is refused. |
+| Begins a backup | It marks the record as disputed, and restores and `backup verify` are refused. If the backup finds no event that the record covers, its descriptor lists the record, which ends the dispute. |
+
+I first meant to ignore a disputed record. But a replaced owner that returns and runs its nightly backup once would then bring erased events back.
+Until the owner acts, a restore states how many events it has omitted as erased. The backup still has them.
+
 ## A lost part with erasures
 
 Refusing the writes of its hashes would stop the whole shard to protect a count, so the count is uncertain instead. A replica's

@@ -35,11 +35,13 @@ class Deletion {
     for (const std::string& name : result_.deleted_names) {
       descriptor_paths.push_back(directory_.GetDescriptorPath(name));
     }
+    RETURN_IF_ERROR(CreateReleaseMarkers(directory_, result_.deleted_names));
     RETURN_IF_ERROR(RemoveFilesUnderLock(directory_, options_.nonce, descriptor_paths));
     // Also after an earlier deletion that crashed: a backup must not return without its parts.
     RETURN_IF_ERROR(SyncSubdirectory(BackupDirectory::kDescriptorsName));
     RETURN_IF_ERROR(RemoveUnreferencedFiles(BackupDirectory::kManifestsName, IsManifestFileName));
     RETURN_IF_ERROR(SyncSubdirectory(BackupDirectory::kManifestsName));
+    RETURN_IF_ERROR(RemoveReleaseMarkers(directory_, result_.deleted_names));
 
     RETURN_IF_ERROR(StartGeneration(directory_, options_.nonce));
     ASSIGN_OR_RETURN(const auto subdirectories, directory_.ListPartSubdirectories());

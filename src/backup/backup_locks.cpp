@@ -312,6 +312,26 @@ Status BeginDeletion(const BackupDirectory& directory, uint64_t nonce, bool shou
   return OkStatus();
 }
 
+Status CreateReleaseMarkers(const BackupDirectory& directory, std::span<const std::string> names) {
+  FileSystem& file_system = directory.GetFileSystem();
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(const bool has_marker, HasBackupLock(directory, name));
+    if (has_marker) continue;
+    const Status status = WriteAndSyncFile(file_system, GetReleaseMarkerPath(directory, name), "");
+    // A deletion must be able to free a full file system.
+    if (!absl::IsResourceExhausted(status)) RETURN_IF_ERROR(status);
+  }
+  return file_system.SyncDirectory(directory.GetPath(kLocksName));
+}
+
+Status RemoveReleaseMarkers(const BackupDirectory& directory, std::span<const std::string> names) {
+  for (const std::string& name : names) {
+    RETURN_IF_ERROR(
+        RemoveFileIfPresent(directory.GetFileSystem(), GetReleaseMarkerPath(directory, name)));
+  }
+  return OkStatus();
+}
+
 Status RemoveFilesUnderLock(const BackupDirectory& directory, uint64_t nonce,
                             std::span<const std::string> paths) {
   const std::string lock_path = directory.GetPath(kLocksName, GetDeletionLockName(nonce));

@@ -38,6 +38,10 @@ Status WriteFinalizeMarker(const BackupDirectory& directory);
 // Fails while another lock exists, unless should_break_locks. On success no backup that has not
 // been published yet can be published before EndDeletion.
 Status BeginDeletion(const BackupDirectory& directory, uint64_t nonce, bool should_break_locks);
+// Keeps the manifests of names from passing for backups with a lost descriptor, until
+// RemoveReleaseMarkers or the next release of locks.
+Status CreateReleaseMarkers(const BackupDirectory& directory, std::span<const std::string> names);
+Status RemoveReleaseMarkers(const BackupDirectory& directory, std::span<const std::string> names);
 // Removes those of paths that exist, unless the deletion has lost its lock.
 Status RemoveFilesUnderLock(const BackupDirectory& directory, uint64_t nonce,
                             std::span<const std::string> paths);

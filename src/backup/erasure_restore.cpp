@@ -105,7 +105,11 @@ Task<Status> CheckErasureRecords(const BackupTaskContext& context, uint64_t min_
                         "see the same file system or bucket at this path",
                         context.directory.GetPath(), names.size(), min_count);
   }
-  co_return names.empty() ? OkStatus() : CheckErasureFeature(context);
+  if (names.empty()) co_return OkStatus();
+  const bool is_owner = context.directory.GetClusterId() == context.node.topology->GetClusterId();
+  CO_RETURN_IF_ERROR(co_await context.worker.RunJob(
+      [directory = context.directory, is_owner] { return CheckNoRecordIsDisputed(directory, is_owner); }));
+  co_return CheckErasureFeature(context);
 }
 
 Task<Status> CheckNoEventIsCovered(const BackupTaskContext& context, HashRange hash_range,
@@ -133,7 +137,7 @@ Task<Status> CheckNoEventIsCovered(const BackupTaskContext& context, HashRange h
                       "{} records erasures that this cluster lacks, as after a rollback, and a "
                       "restore would omit the stored events that they cover (erasure_count={}; see "
                       "this node's log); repeat those erasures if they are meant, or else "
-                      "back up to a new directory",
+                      "back up to a new directory; if a clone has recorded them by mistake, append .lost to the name of each record that has a .foreign file",
                       context.directory.GetPath(), covering_count);
 }
 

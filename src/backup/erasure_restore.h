@@ -6,8 +6,8 @@
 
 namespace waybill {
 
-// Fails if this node sees fewer than min_count erasure records, or sees one in a cluster whose
-// version has no erasures.
+// Fails if this node sees fewer than min_count erasure records, a disputed one, or any in a cluster
+// whose version has no erasures.
 Task<Status> CheckErasureRecords(const BackupTaskContext& context, uint64_t min_count);
 
 // The concatenated rows are erasures within hash_range that the directory has, and the cluster

@@ -21,6 +21,10 @@ constexpr std::string_view kNamePattern =
     "################-################-################.erasures";
 // With a file of this suffix, the operator accepts the loss of a record.
 constexpr std::string_view kLossMarkerSuffix = ".lost";
+// Marks a record of a cluster that does not own the directory.
+constexpr std::string_view kForeignMarkerSuffix = ".foreign";
+// Marks such a record once the owner has begun a backup after it.
+constexpr std::string_view kDisputeMarkerSuffix = ".disputed";
 constexpr size_t kHexWordSize = 16;
 constexpr size_t kMaxFileBytes = 16 * kMiB;
 
@@ -54,6 +58,35 @@ StatusOr<proto::ErasureRecordList> ReadLatestRecordList(const BackupDirectory& d
     if (descriptor.ok() && descriptor->has_erasure_records()) return descriptor->erasure_records();
   }
   return proto::ErasureRecordList();
+}
+
+struct UnconfirmedRecord {
+  std::string path;
+  bool is_disputed = false;
+};
+
+// The foreign records that no descriptor lists. A backup that lists one has checked that it covers
+// no event of the owner.
+StatusOr<std::vector<UnconfirmedRecord>> ListUnconfirmedRecords(const BackupDirectory& directory) {
+  ASSIGN_OR_RETURN(const auto files, directory.ListFiles(kSubdirectory));
+  std::set<std::string> names;
+  for (const DirectoryEntry& file : files) names.insert(file.name);
+  const auto has_marker = [&names](std::string name, std::string_view suffix) {
+    return names.contains(name.append(suffix));
+  };
+  std::set<std::string> foreign_names = names;
+  std::erase_if(foreign_names,
+                [&](const std::string& name) { return !has_marker(name, kForeignMarkerSuffix); });
+  std::vector<UnconfirmedRecord> records;
+  if (foreign_names.empty()) return records;
+  ASSIGN_OR_RETURN(const proto::ErasureRecordList list, ReadLatestRecordList(directory));
+  for (const std::string& name : list.names()) foreign_names.erase(name);
+  records.reserve(foreign_names.size());
+  for (const std::string& name : foreign_names) {
+    records.push_back(
+        {directory.GetPath(kSubdirectory, name), has_marker(name, kDisputeMarkerSuffix)});
+  }
+  return records;
 }
 
 bool MayHaveHashes(const std::string& file_name, HashRange hash_range) {
@@ -183,12 +216,43 @@ Status RecordForeignErasures(const BackupDirectory& directory, std::string_view 
     RETURN_IF_ERROR(
         file_system.CreateDirectories(directory.GetPath(BackupDirectory::kStagingName)));
     ASSIGN_OR_RETURN(const auto file, StageRecord(directory, name, path, bytes, nonce));
+    RETURN_IF_ERROR(WriteAndSyncFile(file_system, std::string(path).append(kForeignMarkerSuffix), ""));
+    RETURN_IF_ERROR(file_system.SyncDirectory(directory.GetPath(kSubdirectory)));
     return file->PublishFile();
   };
   const Status status = RecordNewErasures(directory, ComputeHull(rows), rows, format_version,
                                           publish, [](RowView) {});
   // A backup or a deletion of the owner has discarded the staged file.
   return absl::IsNotFound(status) ? absl::UnavailableError(status.message()) : status;
+}
+
+StatusOr<bool> DisputeForeignRecords(const BackupDirectory& directory) {
+  ASSIGN_OR_RETURN(std::vector<UnconfirmedRecord> records, ListUnconfirmedRecords(directory));
+  std::erase_if(records, [](const UnconfirmedRecord& record) { return record.is_disputed; });
+  if (records.empty()) return false;
+  FileSystem& file_system = directory.GetFileSystem();
+  for (UnconfirmedRecord& record : records) {
+    RETURN_IF_ERROR(WriteAndSyncFile(file_system, record.path.append(kDisputeMarkerSuffix), ""));
+  }
+  RETURN_IF_ERROR(file_system.SyncDirectory(directory.GetPath(kSubdirectory)));
+  return true;
+}
+
+Status CheckNoRecordIsDisputed(const BackupDirectory& directory, bool is_restored_into_owner) {
+  ASSIGN_OR_RETURN(std::vector<UnconfirmedRecord> records, ListUnconfirmedRecords(directory));
+  if (!is_restored_into_owner) {
+    std::erase_if(records, [](const UnconfirmedRecord& record) { return !record.is_disputed; });
+  }
+  if (records.empty()) return OkStatus();
+  return MakeError(
+      StatusCode::kFailedPrecondition,
+      "a restored cluster has recorded its erasures in {} (record_count={}), but cluster {:016x}, "
+      "which owns the directory, has been in use since, so a restore could omit events that it "
+      "still has; to restore them, append .lost to the name of each record that has a {} file, "
+      "such as {}; to omit them, repeat the erasures in that cluster and back it up, or remove "
+      "the {} files",
+      directory.GetPath(), records.size(), directory.GetClusterId(), kForeignMarkerSuffix,
+      records.front().path, kForeignMarkerSuffix);
 }
 
 StatusOr<std::vector<std::string>> ListErasureRecords(const BackupDirectory& directory) {

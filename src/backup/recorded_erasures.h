@@ -21,6 +21,12 @@ StatusOr<std::string> RecordErasures(const BackupDirectory& directory, std::stri
 // because the owner may be running a backup.
 Status RecordForeignErasures(const BackupDirectory& directory, std::string_view name,
                              std::string_view rows, uint16_t format_version, uint64_t nonce);
+// The owner calls this in a backup, which shows that the cluster that has recorded foreign erasures
+// has not replaced it. Returns whether it has found a record that it had not disputed before.
+StatusOr<bool> DisputeForeignRecords(const BackupDirectory& directory);
+// Fails if the owner has been in use since a foreign record, and no backup has confirmed that the
+// owner lacks its events. A restore could then neither omit nor return them safely.
+Status CheckNoRecordIsDisputed(const BackupDirectory& directory, bool is_restored_into_owner);
 // Appends the erasures of part to rows, without those of kind kReorder.
 Status AppendPartErasures(const VisiblePart& part, std::string& rows);
 

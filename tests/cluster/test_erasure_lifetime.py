@@ -7,6 +7,7 @@ import pytest
 
 from harness.backups import get_failure, list_backup_names
 from harness.cluster import reserve_cluster
+from harness.commands import run_waybill
 from harness.disk_faults import describe_directory, flip_bit, list_segment_files, truncate_file
 from harness.erasure import erase_shipments, make_secret_events, retract_events
 from harness.etcd import erase_etcd
@@ -91,10 +92,15 @@ def test_only_a_restored_cluster_records_erasures_in_another_directory(cluster, 
         assert run_operation(third, "restore", directory)["restore"]["erased"] == 2
         assert third.get_api().export_events() == kept_events
 
-    # The source still has those events, which a restore of its next backup would omit.
-    assert "erasures that this cluster lacks" in get_failure(cluster, "backup", directory)
-    for path in list((directory / "erasures").iterdir()):
+        # The source still has those events, so no restore may omit them once it shows itself.
+        assert "has been in use since" in get_failure(cluster, "restore", directory)
+        assert "erasures that this cluster lacks" in get_failure(cluster, "backup", directory)
+        assert "has been in use since" in get_failure(third, "restore", directory)
+        result = run_waybill("backup", "verify", directory, expected_exit_code=1)
+        assert "has been in use since" in result.stderr
+    for path in list((directory / "erasures").glob("*.erasures")):
         path.rename(f"{path}.lost")
+    assert run_operation(cluster, "restore", directory)["restore"]["duplicates"] == 4
     run_operation(cluster, "backup", directory)
     assert_backup_is_refused()
 

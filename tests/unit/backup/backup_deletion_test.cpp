@@ -74,6 +74,27 @@ TEST_F(BackupDeletionTest, ListedBackupsAreIntactAfterAPowerLossAtEachStep) {
   }
 }
 
+TEST_F(BackupDeletionTest, RestoreSelectsAnIntactBackupAfterACrashAtEachStep) {
+  const DiskSnapshot snapshot = disk_.TakeSnapshot();
+  for (const CrashKind kind : {CrashKind::kProcess, CrashKind::kPowerLoss}) {
+    Status status = absl::UnknownError("");
+    for (uint64_t step = 0; !status.ok(); ++step) {
+      disk_.RestoreSnapshot(snapshot);
+      process_.ArmCrash(step, kind);
+      status = DeleteBackups(directory_, {.names = {kSecondName}}).status();
+      process_.DisarmCrash();
+      world_.RunFor(1ms);
+      const std::vector<std::string> names = directory_.ListBackups().value();
+      EXPECT_EQ(ListRestorableBackups(directory_).value(), names) << "step " << step;
+      EXPECT_EQ(FindBackup(directory_, kSecondName).ok(), names.size() == 2) << "step " << step;
+      ASSERT_EQ(DeleteBackups(directory_, {.should_break_locks = true}).status(), OkStatus());
+      EXPECT_EQ(ListRestorableBackups(directory_).value(), names) << "step " << step;
+      EXPECT_THAT(ListErrors(names.back()), IsEmpty()) << "step " << step;
+      EXPECT_THAT(directory_.ListFiles(BackupDirectory::kLocksName).value(), IsEmpty());
+    }
+  }
+}
+
 TEST_F(BackupDeletionTest, BackupAndDeletionExcludeEachOther) {
   ASSERT_EQ(BeginDeletion(directory_, 7, false), OkStatus());
   EXPECT_THAT(BeginBackup(directory_, kThirdName), IsError(kUnavailable, "running deletion"));

@@ -53,6 +53,22 @@ TEST_F(RecordedErasuresTest, MissingRecordFailsEveryBackupUntilItsLossIsAccepted
   EXPECT_THAT(ListErrors(kFirstName), IsEmpty());
 }
 
+TEST_F(RecordedErasuresTest, ForeignRecordIsDisputedUntilABackupListsIt) {
+  EXPECT_EQ(DisputeForeignRecords(directory_), StatusOr<bool>(false));
+  EXPECT_EQ(CheckNoRecordIsDisputed(directory_, /*is_restored_into_owner=*/true), OkStatus());
+  ASSERT_EQ(DeleteBackups(directory_, {.names = {kSecondName}, .nonce = 9}).status(), OkStatus());
+
+  const auto is_refusal = IsError(StatusCode::kFailedPrecondition, file_name_);
+  EXPECT_THAT(CheckNoRecordIsDisputed(directory_, /*is_restored_into_owner=*/true), is_refusal);
+  EXPECT_THAT(ListErrors(kFirstName), IsEmpty());
+  EXPECT_EQ(DisputeForeignRecords(directory_), StatusOr<bool>(true));
+  EXPECT_EQ(DisputeForeignRecords(directory_), StatusOr<bool>(false));
+  EXPECT_THAT(CheckNoRecordIsDisputed(directory_, /*is_restored_into_owner=*/false), is_refusal);
+
+  WriteListingBackup(kThirdName, /*is_lost=*/false);
+  EXPECT_THAT(ListErrors(kFirstName), IsEmpty());
+}
+
 TEST_F(RecordedErasuresTest, ListOutlivesALaterBackupWithoutOne) {
   WriteBackup(kThirdName, {});
   ASSERT_EQ(disk_.RemoveFile(path_), OkStatus());
