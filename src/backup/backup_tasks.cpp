@@ -80,7 +80,8 @@ Task<Status> CopyRange(const BackupTaskContext& context, bool allows_sampling) {
 }
 
 Task<StatusOr<proto::ErasureRecordList>> MakeErasureRecordList(const BackupTaskContext& context) {
-  const auto list_records = [](const BackupDirectory& directory, const std::string&) -> StatusOr<std::vector<std::string>> {
+  const auto list_records = [](const BackupDirectory& directory,
+                               const std::string&) -> StatusOr<std::vector<std::string>> {
     ASSIGN_OR_RETURN(std::vector<std::string> names, ListErasureRecords(directory));
     ASSIGN_OR_RETURN(const bool has_unchecked_record, DisputeForeignRecords(directory));
     if (!has_unchecked_record) return names;

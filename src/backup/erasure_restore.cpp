@@ -107,8 +107,9 @@ Task<Status> CheckErasureRecords(const BackupTaskContext& context, uint64_t min_
   }
   if (names.empty()) co_return OkStatus();
   const bool is_owner = context.directory.GetClusterId() == context.node.topology->GetClusterId();
-  CO_RETURN_IF_ERROR(co_await context.worker.RunJob(
-      [directory = context.directory, is_owner] { return CheckNoRecordIsDisputed(directory, is_owner); }));
+  CO_RETURN_IF_ERROR(co_await context.worker.RunJob([directory = context.directory, is_owner] {
+    return CheckNoRecordIsDisputed(directory, is_owner);
+  }));
   co_return CheckErasureFeature(context);
 }
 
@@ -137,7 +138,8 @@ Task<Status> CheckNoEventIsCovered(const BackupTaskContext& context, HashRange h
                       "{} records erasures that this cluster lacks, as after a rollback, and a "
                       "restore would omit the stored events that they cover (erasure_count={}; see "
                       "this node's log); repeat those erasures if they are meant, or else "
-                      "back up to a new directory; if a clone has recorded them by mistake, append .lost to the name of each record that has a .foreign file",
+                      "back up to a new directory; if a clone has recorded them by mistake, append "
+                      ".lost to the name of each record that has a .foreign file",
                       context.directory.GetPath(), covering_count);
 }
 

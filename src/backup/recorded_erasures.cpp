@@ -216,7 +216,8 @@ Status RecordForeignErasures(const BackupDirectory& directory, std::string_view 
     RETURN_IF_ERROR(
         file_system.CreateDirectories(directory.GetPath(BackupDirectory::kStagingName)));
     ASSIGN_OR_RETURN(const auto file, StageRecord(directory, name, path, bytes, nonce));
-    RETURN_IF_ERROR(WriteAndSyncFile(file_system, std::string(path).append(kForeignMarkerSuffix), ""));
+    RETURN_IF_ERROR(
+        WriteAndSyncFile(file_system, std::string(path).append(kForeignMarkerSuffix), ""));
     RETURN_IF_ERROR(file_system.SyncDirectory(directory.GetPath(kSubdirectory)));
     return file->PublishFile();
   };

@@ -263,7 +263,8 @@ Status KafkaCommitter::CommitVerifiedOffsets(bool includes_idle_partitions) {
     if (!check_status.ok() || (!check.unsent_offset && !check.last_verified)) continue;
     rd_kafka_topic_partition_t& commit =
         *rd_kafka_topic_partition_list_add(commits.get(), topic_.c_str(), partition);
-    if (check.last_verified && check.last_verified->offset < check.unsent_offset.value_or(INT64_MAX)) {
+    if (check.last_verified &&
+        check.last_verified->offset < check.unsent_offset.value_or(INT64_MAX)) {
       SetAnchor(commit, *check.last_verified);
     } else {
       commit.offset = *check.unsent_offset;

@@ -188,7 +188,8 @@ StatusOr<std::vector<std::string>> SplitValues(std::string_view text) {
 
 class KafkaStream final : public BatchStream {
  public:
-  KafkaStream(KafkaConsumer consumer, KafkaConsumer reader, std::string topic, size_t max_event_count)
+  KafkaStream(KafkaConsumer consumer, KafkaConsumer reader, std::string topic,
+              size_t max_event_count)
       : consumer_(std::move(consumer)),
         topic_(std::move(topic)),
         committer_(std::make_unique<KafkaCommitter>(*consumer_, std::move(reader), topic_)),
@@ -197,11 +198,12 @@ class KafkaStream final : public BatchStream {
     if (next_poll_.valid()) next_poll_.wait();
     unchecked_message_.reset();
     // The last commit waits for the broker without a limit, and its loss only repeats records.
-    std::packaged_task<void()> close_consumer([consumer = std::move(consumer_), committer = std::move(committer_)]() mutable {
-      committer.reset();
-      rd_kafka_consumer_close(consumer.get());
-      consumer.reset();
-    });
+    std::packaged_task<void()> close_consumer(
+        [consumer = std::move(consumer_), committer = std::move(committer_)]() mutable {
+          committer.reset();
+          rd_kafka_consumer_close(consumer.get());
+          consumer.reset();
+        });
     const std::future<void> completion = close_consumer.get_future();
     std::thread(std::move(close_consumer)).detach();
     completion.wait_for(kCloseTimeout);
@@ -232,7 +234,8 @@ class KafkaStream final : public BatchStream {
   }
 
   Status ReleaseBatches(uint64_t end_index) override {
-    while (CanReleaseBatches(end_index)) committer_->AddStoredRecords(offsets_.TakeOldestPosition());
+    while (CanReleaseBatches(end_index))
+      committer_->AddStoredRecords(offsets_.TakeOldestPosition());
     return OkStatus();
   }
 
@@ -323,7 +326,8 @@ class KafkaStream final : public BatchStream {
 
   // The library's positions also pass the markers of transactions, which it does not return.
   void UpdateNextOffsets() {
-    const KafkaPartitionList partitions(rd_kafka_topic_partition_list_new(int(next_offsets_.size())));
+    const KafkaPartitionList partitions(
+        rd_kafka_topic_partition_list_new(int(next_offsets_.size())));
     for (const auto& [partition, offset] : next_offsets_) {
       rd_kafka_topic_partition_list_add(partitions.get(), topic_.c_str(), partition);
     }
@@ -379,7 +383,7 @@ class KafkaStream final : public BatchStream {
   std::deque<InputBatch> batches_;  // Polled, and not yet returned.
   Status error_;                    // Follows batches_.
   ResumeQueue<RecordDigests> offsets_;
-  Offsets next_offsets_;       // After the last polled record, or -1.
+  Offsets next_offsets_;            // After the last polled record, or -1.
   KafkaMessage unchecked_message_;  // It has been polled, and CheckForGap has failed.
   size_t last_body_size_ = 0;
   std::atomic<uint64_t> read_size_ = 0;
@@ -399,7 +403,8 @@ StatusOr<std::unique_ptr<BatchStream>> OpenKafkaStream(const KafkaOptions& optio
   ASSIGN_OR_RETURN(KafkaConsumer reader, CreateReader(*config));
   ASSIGN_OR_RETURN(KafkaConsumer consumer, CreateConsumer(std::move(config)));
   RETURN_IF_ERROR(SubscribeToTopic(*consumer, options.topic));
-  return std::make_unique<KafkaStream>(std::move(consumer), std::move(reader), options.topic, max_event_count);
+  return std::make_unique<KafkaStream>(std::move(consumer), std::move(reader), options.topic,
+                                       max_event_count);
 }
 
 }  // namespace waybill
