@@ -158,6 +158,7 @@ def accept_lost_erasures(cluster):
     wait_for_lost_part(cluster)
     report = cluster.run_json_command("accept-loss", "--shard=1", "--yes")
     assert any(part.get("has_erasures") for part in report["parts"])
+    assert report["lost_erasures"] >= 2
     return [event for event in cluster.get_api().export_events() if "description" in event]
 
 

@@ -36,6 +36,15 @@ void WarnOfLostErasures(const Json& parts) {
   }
 }
 
+// An upper bound. lost_count is that of the lost rows of parts, events and erasures alike.
+uint64_t CountLostErasures(const Json& parts, uint64_t lost_count) {
+  uint64_t row_count = 0;
+  for (const Json& part : parts) {
+    if (IsTrue(part, "has_erasures")) row_count += GetCount(part, "events");
+  }
+  return std::min(row_count, lost_count);
+}
+
 // Removes exactly those of part_ids that are still live, which the operator has confirmed.
 Task<StatusOr<Json>> RemoveAndSalvageParts(Runtime& runtime, const AcceptLossOptions& options,
                                            const Json& part_ids) {
@@ -129,11 +138,19 @@ Status RunAcceptLoss(const AcceptLossOptions& options, OutputFormat format) {
   const uint64_t lost_count =
       event_count - std::min(event_count, salvaged_count - unconfirmed_count);
   report->update({{"parts", parts}, {"events", event_count}, {"lost_events", lost_count}});
+  const uint64_t lost_erasure_count = CountLostErasures(parts, lost_count);
+  if (lost_erasure_count > 0) (*report)["lost_erasures"] = lost_erasure_count;
   format == OutputFormat::kJson
       ? PrintJson(*report)
       : PrintText(fmt::format("Removed {}: {} salvaged, up to {} lost. Restore a backup, or send "
                               "the events of these times again.\n",
                               summary, salvaged_count, lost_count));
+  if (lost_erasure_count > 0 && format == OutputFormat::kText) {
+    PrintText(fmt::format(
+        "The lost rows include up to {}, so erased events may be visible again. Repeat the "
+        "erasures and retractions of these hashes; the audit log names each erased shipment.\n",
+        FormatCount(lost_erasure_count, "erasure")));
+  }
   if (unconfirmed_count > 0 && format == OutputFormat::kText) {
     PrintText(
         fmt::format("{} of the salvaged events may be of writes that were never "
