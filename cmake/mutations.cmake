@@ -135,5 +135,7 @@ waybill_add_mutation(skipped_feed_version replica change_service.cpp
 waybill_add_mutation(no_loss_check replica write/writer.cpp "manifest.GetLosses().empty()" "true")
 waybill_add_mutation(unconditional_erasures replica write/conditional_erasures.cpp
   "version >= state.GetManifest().GetHeadVersion()" "true")
+waybill_add_mutation(no_erasure_order replica write/conditional_erasures.cpp
+  "batch_in_flight.CoversRowOf(batch)" "false")
 waybill_add_mutation(no_erasure_conflict replica write/conditional_erasures.cpp
-  "CoversBatchRow(left, right) || CoversBatchRow(right, left)" "false")
+  "left.CoversRowOf(right) || right.CoversRowOf(left)" "false")

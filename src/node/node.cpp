@@ -404,7 +404,9 @@ class Node::Implementation {
 
   RowWriter MakeRestoreWriter() {
     return [this](ReinsertedRows rows) {
-      return restore_writer_.WriteRows(std::move(rows.bytes), std::move(rows.order_versions));
+      return restore_writer_.WriteRows(std::move(rows.bytes), std::move(rows.order_versions),
+                                       /*request_digest=*/{}, TimePoint::max(),
+                                       rows.erasure_evidence);
     };
   }
 

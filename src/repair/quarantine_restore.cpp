@@ -12,6 +12,8 @@ namespace {
 
 // A batch covers a narrow hash range, so one shard commits all of it beside its live writes.
 constexpr size_t kBatchBytes = 256 * kKiB;
+// The writer scans the shipment of each within the timeout of one request.
+constexpr size_t kUnprovenErasuresPerBatch = 64;
 constexpr Duration kRetryDelay = 100ms;
 
 // origin is the cluster in the part's footer or record header.
@@ -46,23 +48,51 @@ RowOrigin GetRowOrigin(const QuarantineEntry& entry, std::optional<ClusterId> or
   return is_foreign ? RowOrigin::kOtherCluster : RowOrigin::kThisCluster;
 }
 
-// A further event does no harm, but a further erasure destroys acknowledged ones. Another cluster's
-// must remove none of this one's events. An insert part that can no longer commit has either
-// failed, or its erasures are stored already.
-bool MayRepeatErasures(const QuarantineEntry& entry, RowOrigin origin,
-                       const RestoreOptions& options) {
-  if (origin == RowOrigin::kOtherCluster) return false;
-  return options.has_committed ||
-         (entry.record.cause.reason != QuarantineReason::kUncommitted && !IsDecidedEntry(entry));
+// Merges read only committed parts, and so do the backups from which an operator copies one.
+bool HasCommitted(const QuarantineEntry& entry, PartId id, const RestoreOptions& options) {
+  return options.has_committed || entry.is_imported || id.GetOrigin() == PartOrigin::kMerge;
+}
+
+// A further event does no harm, but a further erasure destroys acknowledged ones. Returns nothing
+// for those that must never be stored: another cluster's, and those of a failed commit.
+std::optional<proto::ErasureEvidence> GetErasureEvidence(const QuarantineEntry& entry, PartId id,
+                                                         RowOrigin origin,
+                                                         const RestoreOptions& options) {
+  if (origin == RowOrigin::kOtherCluster) return std::nullopt;
+  if (HasCommitted(entry, id, options)) return proto::ERASURE_EVIDENCE_CERTAIN;
+  if (entry.record.cause.reason == QuarantineReason::kUncommitted) return std::nullopt;
+  return IsDecidedEntry(entry) ? proto::ERASURE_EVIDENCE_DECIDED
+                               : proto::ERASURE_EVIDENCE_UNDECIDED;
+}
+
+// Moves the erasures of rows to the shards' writers, which decide on each. They precede the events,
+// because release 4.0 may have put an erasure and an event that it covers into one part.
+Task<Status> WriteUnprovenErasures(Clock& clock, ReinsertedRows& rows,
+                                   proto::ErasureEvidence evidence, const RestoreOptions& options,
+                                   const RowWriter& write_rows, RestoreCounts& counts) {
+  std::vector<ReinsertedRows> batches;
+  const std::vector<uint64_t> order_versions = rows.order_versions;
+  rows.KeepRows([&](size_t index, RowView row) {
+    if (!IsErasureRow(row)) return true;
+    if (batches.empty() || batches.back().GetRowCount() == kUnprovenErasuresPerBatch) {
+      batches.push_back({.erasure_evidence = evidence});
+    }
+    batches.back().AddRow(row, order_versions[index]);
+    return false;
+  });
+  for (ReinsertedRows& batch : batches) {
+    CO_RETURN_IF_ERROR(
+        co_await WriteRowsWithRetries(clock, std::move(batch), options, write_rows, counts));
+    if (options.on_progress) options.on_progress(counts);
+  }
+  co_return OkStatus();
 }
 
 // Collects the order changes for rows of entry that were stored already.
 Task<Status> CompareOrder(const QuarantineEntry& entry, PartId id, RowOrigin origin,
                           ReinsertedRows rows, const RestoreOptions& options) {
   Status status;
-  // Merges read only committed parts.
-  if (options.has_committed || origin == RowOrigin::kOtherCluster || entry.is_imported ||
-      id.GetOrigin() == PartOrigin::kMerge) {
+  if (origin == RowOrigin::kOtherCluster || HasCommitted(entry, id, options)) {
     status = co_await options.order->CompareRows(origin, std::move(rows));
   } else if (entry.record.cause.reason != QuarantineReason::kUncommitted) {
     status = co_await options.order->CompareUndecidedRows(id, std::move(rows));
@@ -81,6 +111,7 @@ Task<Status> RestorePart(Runtime& runtime, const QuarantineEntry& entry,
     if (!description->info.hash_range.Overlaps(options.hash_range)) co_return OkStatus();
     origin = description->cluster_id;
   }
+  const PartId id = description ? description->info.id : entry.record.part_id;
   std::shared_ptr<const ErasureSet> erasures;  // Of another cluster.
   while (true) {
     CO_ASSIGN_OR_RETURN(ReinsertedRows rows,
@@ -97,9 +128,12 @@ Task<Status> RestorePart(Runtime& runtime, const QuarantineEntry& entry,
     }
     rows.KeepRows([&](size_t, RowView row) { return options.hash_range.Contains(row.GetHash()); });
     const RowOrigin row_origin = GetRowOrigin(entry, origin, options.cluster_id);
-    if (!MayRepeatErasures(entry, row_origin, options)) {
+    if (const auto evidence = GetErasureEvidence(entry, id, row_origin, options); !evidence) {
       counts.omitted_erasure_count +=
           rows.KeepRows([](size_t, RowView row) { return !IsErasureRow(row); });
+    } else if (*evidence != proto::ERASURE_EVIDENCE_CERTAIN) {
+      CO_RETURN_IF_ERROR(co_await WriteUnprovenErasures(runtime.clock, rows, *evidence, options,
+                                                        write_rows, counts));
     }
     if (options.foreign_erasures && origin && row_origin == RowOrigin::kOtherCluster) {
       if (erasures == nullptr) {
@@ -119,7 +153,6 @@ Task<Status> RestorePart(Runtime& runtime, const QuarantineEntry& entry,
     CO_RETURN_IF_ERROR(
         co_await WriteRowsWithRetries(runtime.clock, rows, options, write_rows, counts));
     if (options.order && counts.duplicate_count > old_duplicate_count) {
-      const PartId id = description ? description->info.id : entry.record.part_id;
       CO_RETURN_IF_ERROR(co_await CompareOrder(entry, id, row_origin, std::move(rows), options));
     }
     if (options.on_progress) options.on_progress(counts);
@@ -147,8 +180,13 @@ Task<Status> WriteRowsWithRetries(Clock& clock, ReinsertedRows rows, const Resto
     if (rows.bytes.empty()) co_return OkStatus();
     const WriteResult result = co_await write_rows(rows);
     counts.inserted_count += result.inserted_count;
-    counts.duplicate_count += result.duplicate_count;
-    counts.uncertain_count += may_be_stored ? result.duplicate_count : result.uncertain_count;
+    // A receipt may count an omitted erasure as inserted.
+    const uint64_t omitted_count = std::min(result.omitted_erasure_count, result.duplicate_count);
+    const uint64_t duplicate_count = result.duplicate_count - omitted_count;
+    counts.omitted_erasure_count += omitted_count;
+    counts.duplicate_count += duplicate_count;
+    counts.uncertain_count +=
+        may_be_stored ? duplicate_count : std::min(duplicate_count, result.uncertain_count);
     may_be_stored |= !result.was_refused;
     if (result.token_index > counts.token_index) {
       counts.token_index = result.token_index;

@@ -9,6 +9,7 @@
 
 #include "common/ids.h"
 #include "event/row.h"
+#include "proto/node.pb.h"
 
 namespace waybill {
 
@@ -16,6 +17,7 @@ namespace waybill {
 struct ReinsertedRows {
   std::string bytes;                     // Their concatenation.
   std::vector<uint64_t> order_versions;  // Each row keeps its order among equal times.
+  proto::ErasureEvidence erasure_evidence = proto::ERASURE_EVIDENCE_CERTAIN;
 
   size_t GetRowCount() const { return order_versions.size(); }
 
@@ -26,7 +28,7 @@ struct ReinsertedRows {
 
   // Returns the number of rows that it has removed.
   size_t KeepRows(absl::FunctionRef<bool(size_t index, RowView row)> should_keep) {
-    const ReinsertedRows all_rows = std::exchange(*this, {});
+    const ReinsertedRows all_rows = std::exchange(*this, {.erasure_evidence = erasure_evidence});
     const std::vector<RowView> rows = SplitRows(all_rows.bytes);
     for (size_t index = 0; index < rows.size(); ++index) {
       if (should_keep(index, rows[index])) AddRow(rows[index], all_rows.order_versions[index]);

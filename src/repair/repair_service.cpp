@@ -321,7 +321,8 @@ OrderRestorer RepairService::MakeOrderRestorer(SalvageJob& job) {
 
 RowWriter RepairService::MakeRowWriter() {
   return [this](ReinsertedRows rows) {
-    return router_.WriteRows(std::move(rows.bytes), std::move(rows.order_versions));
+    return router_.WriteRows(std::move(rows.bytes), std::move(rows.order_versions),
+                             /*request_digest=*/{}, TimePoint::max(), rows.erasure_evidence);
   };
 }
 

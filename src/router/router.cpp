@@ -80,8 +80,10 @@ RecipientList Router::ListReachableReplicas(const proto::Shard& shard) const {
 }
 
 Task<WriteResult> Router::WriteRows(std::string rows, std::vector<uint64_t> order_versions,
-                                    std::optional<uint64_t> request_digest, TimePoint deadline) {
-  return writer_.WriteRows(std::move(rows), std::move(order_versions), request_digest, deadline);
+                                    std::optional<uint64_t> request_digest, TimePoint deadline,
+                                    proto::ErasureEvidence erasure_evidence) {
+  return writer_.WriteRows(std::move(rows), std::move(order_versions), request_digest, deadline,
+                           erasure_evidence);
 }
 
 Task<StatusOr<proto::TimelineResponse>> Router::ReadTimeline(proto::TimelineRequest request) {

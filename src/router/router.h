@@ -40,7 +40,8 @@ class Router {
   // rows is a concatenation of well-formed rows, for any shards.
   Task<WriteResult> WriteRows(std::string rows, std::vector<uint64_t> order_versions = {},
                               std::optional<uint64_t> request_digest = {},
-                              TimePoint deadline = TimePoint::max());
+                              TimePoint deadline = TimePoint::max(),
+                              proto::ErasureEvidence erasure_evidence = {});
   const WriteRouter& GetWriteRouter() const { return writer_; }
 
   Task<StatusOr<proto::TimelineResponse>> ReadTimeline(proto::TimelineRequest request);

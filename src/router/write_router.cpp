@@ -93,6 +93,7 @@ struct WriteRouter::BatchWrite {
   SharedTopology topology;
   uint64_t id = 0;  // The request digest, or else a random number.
   bool has_request_digest = false;
+  proto::ErasureEvidence erasure_evidence{};
   bool is_live = false;
   bool is_relayed = false;  // In part, at least.
   bool may_have_saved_rows = false;
@@ -117,13 +118,14 @@ WriteRouter::WriteRouter(Runtime& runtime, RpcClient& rpc, TopologyWatcher& topo
       relays_(runtime.clock, rpc) {}
 
 Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t> order_versions,
-                                         std::optional<uint64_t> request_digest,
-                                         TimePoint deadline) {
+                                         std::optional<uint64_t> request_digest, TimePoint deadline,
+                                         proto::ErasureEvidence erasure_evidence) {
   if (rows.empty()) co_return WriteResult();
   Clock& clock = runtime_.clock;
   BatchWrite batch{.topology = topology_.GetTopology(),
                    .id = request_digest ? *request_digest : runtime_.random(),
-                   .has_request_digest = request_digest.has_value()};
+                   .has_request_digest = request_digest.has_value(),
+                   .erasure_evidence = erasure_evidence};
   for (const Status& status : {CheckTopology(batch.topology), topology_.GetIsolationError()}) {
     if (!status.ok()) co_return MakeUnsavedResult(SplitRows(rows).size(), status);
   }
@@ -335,6 +337,7 @@ Task<StatusOr<proto::WriteResponse>> WriteRouter::SendPiece(BatchWrite& batch, S
     batch.rows->FillRequest(write.piece, write.hash_range, request_);
     request_.set_write_id(write.write_id);
     request_.set_is_live(batch.is_live);
+    request_.set_erasure_evidence(batch.erasure_evidence);
     *request_.mutable_cohort() = batch.cohort;
     return request_;
   };

@@ -124,6 +124,8 @@ waybill_add_scripted_mutation_test(no_log_suspicion undecided_parts_test
 foreach(mutation unconditional_erasures no_erasure_conflict)
   waybill_add_scripted_mutation_test(${mutation} restored_erasure_test * "an event is lost")
 endforeach()
+waybill_add_scripted_mutation_test(no_erasure_order unproven_erasure_test *NoCoveredEvent*
+  "an event follows its erasure")
 foreach(mutation unverified_index no_directory_reset)
   waybill_add_scripted_mutation_test(${mutation} index_test * ${pattern})
 endforeach()

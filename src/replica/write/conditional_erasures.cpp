@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "manifest/pending_parts.h"
+#include "part/row_order.h"
 
 namespace waybill {
 namespace {
@@ -15,65 +16,112 @@ bool CoversEvent(const Erasure& erasure, RowView event) {
   return erasure.kind == Erasure::Kind::kErase || event.ComputeTieBreaker() == erasure.event_digest;
 }
 
-bool CoversBatchRow(const RowBatch& erasures, const RowBatch& events) {
-  return erasures.erasure_check_version &&
-         std::ranges::any_of(erasures.GetRows(), [&](RowView row) {
-           const std::optional<Erasure> erasure = ParseErasureRow(row);
-           return erasure &&
-                  std::ranges::any_of(SelectRows(events.GetRows(), {row.GetHash(), row.GetHash()}),
-                                      [&](RowView event) { return CoversEvent(*erasure, event); });
-         });
+struct Candidate {
+  uint32_t row_index = 0;
+  std::string row;
+  int64_t min_order_version = INT64_MIN;  // Of the events that it must not cover.
+};
+
+// Borrows nothing, so a worker may outlive the request.
+struct ErasureCheck {
+  std::vector<uint32_t> omitted_indexes;  // Of the rows that fail without a scan.
+  std::vector<Candidate> candidates;
+  std::vector<VisiblePart> parts;
+  int64_t cutoff_us = kNoCutoff;
+};
+
+bool IsWithinLoss(const Manifest& manifest, RowView row) {
+  return std::ranges::any_of(manifest.GetLosses(), [row](const ManifestEntry& loss) {
+    return loss.visible_range.Contains(row.GetHash()) && HasErasureRows(loss.part);
+  });
+}
+
+bool MayCoverEntry(const Candidate& candidate, const ManifestEntry& entry) {
+  const RowView row(candidate.row.data());
+  const std::optional<Erasure> erasure = ParseErasureRow(row);
+  return erasure && entry.visible_range.Contains(row.GetHash()) &&
+         entry.part.time_range.Overlaps(erasure->time_range);
 }
 
 // Pins the parts that have an event which was inserted after version.
-StatusOr<std::vector<VisiblePart>> PinLaterParts(const ShardState& state, LogIndex version) {
-  RETURN_IF_ERROR(CheckNoPendingPart(state.GetManifest(), state.GetHashRange(), {}));
-  std::vector<VisiblePart> parts;
-  if (version >= state.GetManifest().GetHeadVersion()) return parts;
+Status PinLaterParts(const ShardState& state, LogIndex version, ErasureCheck& check) {
+  if (check.candidates.empty() || version >= state.GetManifest().GetHeadVersion())
+    return OkStatus();
   for (const auto& [id, part] : state.GetIndex().GetParts()) {
     if (part.entry.insert_versions.last <= version ||
         part.entry.part.time_range.first > kLastEventTime) {
       continue;
     }
-    if (!part.stored) {
+    const auto may_cover = [&part](const Candidate& candidate) {
+      return MayCoverEntry(candidate, part.entry);
+    };
+    if (part.stored) {
+      check.parts.push_back(part.Pin(state.GetErasureIndex().GetSet()));
+    } else if (std::ranges::any_of(check.candidates, may_cover)) {
       return MakeError(StatusCode::kUnavailable,
                        "part {}, whose events the erasures may cover, is missing", id);
     }
-    parts.push_back(part.Pin(state.GetErasureIndex().GetSet()));
   }
-  return parts;
+  return OkStatus();
 }
 
-StatusOr<std::vector<uint32_t>> FindCoveringErasures(std::span<const RowView> rows,
-                                                     std::span<const VisiblePart> parts,
-                                                     int64_t cutoff_us, ReadMode mode) {
-  std::vector<uint32_t> row_indexes;
-  for (uint32_t index = 0; index < rows.size(); ++index) {
+StatusOr<ErasureCheck> PrepareCheck(const ShardState& state, const RowBatch& batch) {
+  const bool is_from_backup = batch.erasure_evidence == proto::ERASURE_EVIDENCE_CERTAIN;
+  // The others may themselves be the rows of a pending part.
+  if (is_from_backup) {
+    RETURN_IF_ERROR(CheckNoPendingPart(state.GetManifest(), state.GetHashRange(), {}));
+  }
+  ErasureCheck check{.cutoff_us = state.GetCutoff()};
+  for (uint32_t index = 0; index < batch.GetRows().size(); ++index) {
+    const RowView row = batch.GetRows()[index];
+    const uint64_t order_version = batch.FindOrderVersion(row).value_or(0);
+    if (is_from_backup) {
+      check.candidates.push_back({index, std::string(row.GetBytes())});
+    } else if (batch.erasure_evidence == proto::ERASURE_EVIDENCE_DECIDED &&
+               !IsWithinLoss(state.GetManifest(), row)) {
+      check.omitted_indexes.push_back(index);
+    } else if (IsLowerOrder(kFirstClockOrder, order_version)) {
+      // Release 4.0 has given a mirrored or restored erasure no order version to compare.
+      check.candidates.push_back({index, std::string(row.GetBytes()), int64_t(order_version)});
+    }
+  }
+  RETURN_IF_ERROR(PinLaterParts(state, batch.erasure_check_version.value_or(0), check));
+  return check;
+}
+
+StatusOr<std::vector<uint32_t>> FindOmittedRows(const ErasureCheck& check, ReadMode mode) {
+  std::vector<uint32_t> row_indexes = check.omitted_indexes;
+  for (const Candidate& candidate : check.candidates) {
     ASSIGN_OR_RETURN(const bool covers_event,
-                     CoversStoredEvent(rows[index], parts, cutoff_us, mode));
-    if (covers_event) row_indexes.push_back(index);
+                     CoversStoredEvent(RowView(candidate.row.data()), check.parts, check.cutoff_us,
+                                       mode, candidate.min_order_version));
+    if (covers_event) row_indexes.push_back(candidate.row_index);
   }
   return row_indexes;
 }
 
 void FinishCheck(std::span<const uint32_t> row_indexes, LogIndex version, RowBatch& batch) {
   batch.RemoveRows(row_indexes);
+  batch.omitted_erasure_count += row_indexes.size();
   batch.erasure_check_version = std::max(batch.erasure_check_version.value_or(0), version);
 }
 
 }  // namespace
 
 StatusOr<bool> CoversStoredEvent(RowView erasure_row, std::span<const VisiblePart> parts,
-                                 int64_t cutoff_us, ReadMode mode) {
+                                 int64_t cutoff_us, ReadMode mode, int64_t min_order_version) {
   const std::optional<Erasure> erasure = ParseErasureRow(erasure_row);
   if (!erasure) return false;
   const ShipmentScan scan{erasure->shipment_id, erasure_row.GetHash(),
                           erasure->time_range.Intersect({cutoff_us, kLastEventTime})};
   bool covers_event = false;
   for (const VisiblePart& part : parts) {
-    if (covers_event || !scan.time_range.Overlaps(part.part->GetInfo().time_range)) continue;
-    const Status status = part.ScanShipment(scan, mode, [&](RowView event) {
-      covers_event |= CoversEvent(*erasure, event);
+    if (covers_event || !part.visible_range.Contains(erasure_row.GetHash()) ||
+        !scan.time_range.Overlaps(part.part->GetInfo().time_range))
+      continue;
+    const Status status = part.ScanShipment(scan, mode, [&](const StampedRow& event) {
+      covers_event |=
+          int64_t(event.stamp.order_version) >= min_order_version && CoversEvent(*erasure, event);
       return !covers_event;
     });
     if (!status.ok()) return MakeError(StatusCode::kUnavailable, "cannot read a part: {}", status);
@@ -83,32 +131,33 @@ StatusOr<bool> CoversStoredEvent(RowView erasure_row, std::span<const VisiblePar
 
 Task<Status> DropCoveringErasures(NodeContext& context, const ShardState& state, RowBatch& batch) {
   const LogIndex version = state.GetVersion();
-  CO_ASSIGN_OR_RETURN(std::vector<VisiblePart> parts,
-                      PinLaterParts(state, batch.erasure_check_version.value_or(0)));
-  std::string rows;
-  for (const RowView row : batch.GetRows()) rows += row.GetBytes();
-  auto find_erasures = [rows = std::move(rows), parts = std::move(parts),
-                        cutoff_us = state.GetCutoff()] {
-    return FindCoveringErasures(SplitRows(rows), parts, cutoff_us, ReadMode::kBlocking);
+  CO_ASSIGN_OR_RETURN(ErasureCheck check, PrepareCheck(state, batch));
+  auto find_rows = [check = std::move(check)] {
+    return FindOmittedRows(check, ReadMode::kBlocking);
   };
-  CO_ASSIGN_OR_RETURN(const std::vector<uint32_t> row_indexes,
-                      co_await RunOnWorker(context.runtime.workers, Lane::kDuplicateCheck,
-                                           std::move(find_erasures)));
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<uint32_t> row_indexes,
+      co_await RunOnWorker(context.runtime.workers, Lane::kDuplicateCheck, std::move(find_rows)));
   FinishCheck(row_indexes, version, batch);
   co_return OkStatus();
 }
 
 bool TryDropCoveringErasures(const ShardState& state, RowBatch& batch) {
-  const auto parts = PinLaterParts(state, batch.erasure_check_version.value_or(0));
-  if (!parts.ok()) return false;
-  const auto row_indexes =
-      FindCoveringErasures(batch.GetRows(), *parts, state.GetCutoff(), ReadMode::kCachedOnly);
+  const StatusOr<ErasureCheck> check = PrepareCheck(state, batch);
+  if (!check.ok()) return false;
+  const auto row_indexes = FindOmittedRows(*check, ReadMode::kCachedOnly);
   if (row_indexes.ok()) FinishCheck(*row_indexes, state.GetVersion(), batch);
   return row_indexes.ok();
 }
 
 bool HasErasureConflict(const RowBatch& left, const RowBatch& right) {
-  return CoversBatchRow(left, right) || CoversBatchRow(right, left);
+  return left.CoversRowOf(right) || right.CoversRowOf(left);
+}
+
+// Any other erasure may follow its events, so that a stream of them cannot starve it.
+bool MustAwaitCommit(const RowBatch& batch, const RowBatch& batch_in_flight) {
+  return batch.erasure_check_version ? HasErasureConflict(batch, batch_in_flight)
+                                     : batch_in_flight.CoversRowOf(batch);
 }
 
 }  // namespace waybill

@@ -1,5 +1,11 @@
-// The erasures that a restore stores must cover no event of its target. The writer checks that
-// against the head on which it commits them, as it checks for duplicates.
+// Some erasures are stored only under a condition, which the writer checks against the head on
+// which it commits them, as it checks for duplicates. See journal/unproven-erasures.md.
+//
+// - One from a backup must cover no event of the restore's target.
+// - An undecided one must cover no event with a later order version. Had it committed, it would
+//   have kept that event out.
+// - A decided one must do the same, and lie within an accepted loss. Had it committed, the shard
+//   would otherwise have it.
 #pragma once
 
 #include "replica/state/shard_state.h"
@@ -7,18 +13,24 @@
 
 namespace waybill {
 
-// Whether the erasure in erasure_row covers an event of parts that is not below cutoff_us.
+// Whether the erasure in erasure_row covers an event of parts that is not below cutoff_us, nor
+// below min_order_version.
 StatusOr<bool> CoversStoredEvent(RowView erasure_row, std::span<const VisiblePart> parts,
-                                 int64_t cutoff_us, ReadMode mode);
+                                 int64_t cutoff_us, ReadMode mode,
+                                 int64_t min_order_version = INT64_MIN);
 
-// Removes the erasures of batch that cover an event which was inserted after its
-// erasure_check_version, and advances that version.
+// Removes the erasures of batch that fail their condition, given the events which were inserted
+// after its erasure_check_version, and advances that version.
 Task<Status> DropCoveringErasures(NodeContext& context, const ShardState& state, RowBatch& batch);
 // The same without a wait. Returns false, and changes nothing, if it would need one.
 bool TryDropCoveringErasures(const ShardState& state, RowBatch& batch);
 
-// Whether a conditional erasure of either batch covers a row of the other. Such batches must not be
-// in flight together, because neither has been checked against the other.
+// These two keep an event from getting a later order version than a committed erasure that covers
+// it, and a conditional erasure from passing an event against which it has not been checked.
+
+// Whether an erasure of either batch covers a row of the other, so that they cannot share a part.
 bool HasErasureConflict(const RowBatch& left, const RowBatch& right);
+// Whether batch cannot enter the commit chain while batch_in_flight is undecided.
+bool MustAwaitCommit(const RowBatch& batch, const RowBatch& batch_in_flight);
 
 }  // namespace waybill

@@ -38,9 +38,6 @@ DuplicateChecker::DuplicateChecker(NodeContext& context, ShardState& state, Peer
 Task<Status> DuplicateChecker::CheckBatch(std::shared_ptr<RowBatch> batch,
                                           LogIndex& checked_version, bool is_live,
                                           TimePoint deadline) {
-  if (batch->erasure_check_version) {
-    CO_RETURN_IF_ERROR(co_await DropCoveringErasures(context_, state_, *batch));
-  }
   CheckGroup& group = groups_[is_live];
   AdmissionQueue::Ticket ticket;
   while (true) {
@@ -76,8 +73,14 @@ Task<Status> DuplicateChecker::CheckBatch(std::shared_ptr<RowBatch> batch,
       CO_RETURN_IF_ERROR(co_await result.TakeValue());
     }
     checked_version = version;
-    co_return OkStatus();
+    break;
   }
+  // Most reinserted erasures are duplicates, which need no scan of their shipments.
+  if (batch->erasure_check_version) {
+    ticket = {};
+    CO_RETURN_IF_ERROR(co_await DropCoveringErasures(context_, state_, *batch));
+  }
+  co_return OkStatus();
 }
 
 Task<StatusOr<CandidateParts>> DuplicateChecker::WaitForCandidates(RowBatch& batch,

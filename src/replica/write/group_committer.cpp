@@ -189,17 +189,20 @@ Task<Status> GroupCommitter::PrepareToCommit() {
 GroupCommitter::SubmissionQueue GroupCommitter::TakeGroup() {
   SubmissionQueue group;
   size_t byte_count = 0;
-  const auto is_conditional = [](const auto& submission) {
-    return submission->batch->erasure_check_version.has_value();
+  const auto has_erasures = [](const auto& submission) {
+    return submission->batch->HasInputErasures();
   };
-  const bool has_conditional_batch = std::ranges::any_of(queue_, is_conditional) ||
-                                     std::ranges::any_of(in_flight_, is_conditional);
+  const bool has_erasure_batch =
+      std::ranges::any_of(queue_, has_erasures) || std::ranges::any_of(in_flight_, has_erasures);
   const auto has_erasure_conflict = [&](const RowBatch& batch) {
+    const auto must_follow = [&](const auto& other) {
+      return MustAwaitCommit(batch, *other->batch);
+    };
     const auto conflicts = [&](const auto& other) {
       return HasErasureConflict(batch, *other->batch);
     };
-    return has_conditional_batch &&
-           (std::ranges::any_of(in_flight_, conflicts) || std::ranges::any_of(group, conflicts));
+    return has_erasure_batch &&
+           (std::ranges::any_of(in_flight_, must_follow) || std::ranges::any_of(group, conflicts));
   };
   for (std::shared_ptr<Submission>& submission : std::exchange(queue_, {})) {
     if (submission->result.IsReady()) continue;

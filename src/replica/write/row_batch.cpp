@@ -155,6 +155,7 @@ Status RowBatch::RemoveStoredRows(const Part& part, ReadMode mode) {
 
 void RowBatch::RemoveRows(std::span<const uint32_t> row_indexes) {
   if (row_indexes.empty()) return;
+  erasures_ = nullptr;
   std::vector<bool> is_stored(rows_.size());
   for (const uint32_t index : row_indexes) is_stored[index] = true;
   size_t kept_count = 0;
@@ -191,6 +192,17 @@ void RowBatch::RemoveErasedRows(const PartErasures& erasures) {
 bool RowBatch::HasRowIn(const Part& part) const {
   std::vector<uint32_t> indexes;
   return !part.FindRows(rows_, digests_, ReadMode::kCachedOnly, indexes).ok() || !indexes.empty();
+}
+
+bool RowBatch::CoversRowOf(const RowBatch& other) const {
+  if (!HasInputErasures()) return false;
+  if (erasures_ == nullptr) {
+    ErasureRun::Builder builder;
+    for (const RowView row : rows_) builder.AddRow({row});
+    erasures_ = std::make_shared<const ErasureSet>(std::vector{builder.FinishRun()});
+  }
+  return std::ranges::any_of(
+      other.rows_, [this](RowView row) { return !IsErasureRow(row) && erasures_->CoversRow(row); });
 }
 
 std::span<const RowView> SelectRows(std::span<const RowView> rows, HashRange hash_range) {

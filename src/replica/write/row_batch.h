@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "part/part_writer.h"
+#include "proto/node.pb.h"
 #include "replica/state/part_index.h"
 
 namespace waybill {
@@ -72,9 +73,15 @@ class RowBatch {
   // part is memory-backed.
   bool HasRowIn(const Part& part) const;
 
-  // Set if the rows are erasures that must cover no event: the manifest version through which that
-  // is known. See conditional_erasures.h.
+  bool HasInputErasures() const { return !keys_.empty() && keys_.back().time_us == kErasureTime; }
+  // Whether an erasure among GetRows() covers a row of other. Only for the event loop.
+  bool CoversRowOf(const RowBatch& other) const;
+
+  // Set if the rows are conditional erasures: the manifest version through which their condition
+  // is known to hold. See conditional_erasures.h.
   std::optional<LogIndex> erasure_check_version;
+  proto::ErasureEvidence erasure_evidence = proto::ERASURE_EVIDENCE_CERTAIN;
+  size_t omitted_erasure_count = 0;  // Those that have failed their condition.
   // A lost part has erasures, against which the rows were not checked.
   bool may_have_erased_rows = false;
 
@@ -90,6 +97,7 @@ class RowBatch {
   std::vector<uint64_t> digests_;
   std::vector<std::pair<const char*, uint64_t>> order_versions_;  // By the address of the row.
   std::vector<RowKey> keys_;  // Sorted by time. It keeps the keys of removed rows.
+  mutable std::shared_ptr<const ErasureSet> erasures_;  // Of rows_. CoversRowOf builds it.
   HashRange stored_hash_range_ = HashRange::MakeEmpty();
   TimeRange stored_time_range_ = TimeRange::MakeEmpty();
 };

@@ -174,7 +174,9 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
       is_small ? parse()
                : co_await RunOnWorker(context_.runtime.workers, Lane::kCompute, std::move(parse)));
 
-  if (request.has_erasure_check_version()) {
+  batch->erasure_evidence = request.erasure_evidence();
+  if (request.has_erasure_check_version() ||
+      batch->erasure_evidence != proto::ERASURE_EVIDENCE_CERTAIN) {
     batch->erasure_check_version = request.erasure_check_version();
   }
   CO_RETURN_IF_ERROR(CheckCutoff(*batch));
@@ -241,6 +243,7 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
                         "the writer of shard {} has no log position for version {:#x} yet",
                         state_.GetShardId(), state_.GetVersion());
   }
+  response.set_omitted_erasure_count(batch->omitted_erasure_count);
   response.set_version(token->index());
   response.set_history_id(token->history_id());
   response.set_writer_node_id(context_.node_id);

@@ -41,6 +41,7 @@ void WriteResult::AddResponse(const proto::WriteResponse& response, const Attemp
   }
   duplicate_count += response.duplicate_count();
   erased_count += response.erased_count();
+  omitted_erasure_count += response.omitted_erasure_count();
   if (MayHaveLostReceipt(response, history)) uncertain_count += response.duplicate_count();
   if (response.may_have_inserted_erased_rows()) {
     // An erased row counts as a duplicate.
@@ -64,6 +65,7 @@ void WriteResult::AddResult(const WriteResult& other) {
   duplicate_count += other.duplicate_count;
   uncertain_count += other.uncertain_count;
   erased_count += other.erased_count;
+  omitted_erasure_count += other.omitted_erasure_count;
   has_client_writes |= other.has_client_writes;
   AddToken(other.token_index, other.token_history_id, *this);
   AddError(other.error);

@@ -45,7 +45,8 @@ struct WriteResult {
   uint64_t repeated_count = 0;
   // The part of duplicate_count that an attempt of this write may have inserted.
   uint64_t uncertain_count = 0;
-  uint64_t erased_count = 0;  // As in proto::WriteResponse.
+  uint64_t erased_count = 0;           // As in proto::WriteResponse.
+  uint64_t omitted_erasure_count = 0;  // As in proto::WriteResponse.
   // When the last shard that has saved rows answered, so it excludes the wait for a failed one.
   // TimePoint::max() if none has, or if a shard has refused rows for its load.
   TimePoint last_confirmation_time = TimePoint::max();

@@ -148,9 +148,8 @@ void OperatorClient::CheckRestoredRows(std::string_view rows,
   if (response.inserted_count() + response.duplicate_count() + response.expired_count() +
               response.omitted_erasure_count() !=
           row_list.size() ||
-      (response.omitted_erasure_count() != 0 &&
-       std::cmp_not_equal(response.omitted_erasure_count(),
-                          std::ranges::count_if(row_list, IsErasureRow))) ||
+      std::cmp_greater(response.omitted_erasure_count(),
+                       std::ranges::count_if(row_list, IsErasureRow)) ||
       std::cmp_greater(response.expired_count(), std::ranges::count_if(row_list, may_be_skipped))) {
     verdict_.ReportSafetyViolation(
         "restore", "{} rows gave inserted_count {}, duplicate_count {} and expired_count {}",

@@ -1,0 +1,119 @@
+"""An erasure that may never have committed is repeated only if that removes no later event."""
+
+import json
+import shutil
+import signal
+
+import pytest
+
+from harness.disk_faults import list_part_files, list_segment_files
+from harness.erasure import erase_shipments
+from harness.events import make_batch, make_event
+from harness.operations import list_shard_ids, run_operation
+from harness.single_shard import NODE_NAMES, list_entries, merge_insert_parts, save_merged_part
+from harness.waiting import wait_until
+from test_erasure_evidence import quarantine_refused_erasure
+
+TO_TIME = "2026-04-01T00:00:00Z"
+EVENTS = [make_event("S1", index) for index in range(10)]
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    new_cluster.bring_up("--shards", 1)
+    return new_cluster
+
+
+def write_around_refused_erasure(cluster, writer_signal):
+    """Return the former writer, which has got writer_signal, and the other nodes."""
+    cluster.get_api().save_events(EVENTS[:5])
+    writer_name = cluster.get_status()["shards"][0]["writer"]
+    other_names = sorted({*NODE_NAMES} - {writer_name})
+    body = json.dumps({"shipment_ids": ["S1"], "to": TO_TIME})
+    request = "POST", "/v1/shipments/erase", body, {"Content-Type": "application/json"}
+    with cluster.pause_processes(*other_names):
+        cluster.get_api(writer_name).send_request(*request).parse_error(503)
+        if writer_signal == signal.SIGKILL:
+            cluster.kill_processes(*NODE_NAMES)
+        else:
+            cluster.send_signal(writer_signal, writer_name)
+            cluster.kill_processes(*other_names)
+    cluster.start_processes(*other_names)
+    cluster.get_api(other_names[0]).save_events(EVENTS[5:])
+    return writer_name, other_names
+
+
+def test_restart_of_the_cluster_commits_no_refused_erasure(cluster):
+    _, other_names = write_around_refused_erasure(cluster, signal.SIGKILL)
+    cluster.run_command("local", "down")
+    cluster.start_processes(*cluster.list_processes().keys() - {other_names[1]})
+    api = cluster.get_api(other_names[0])
+    api.save_events(make_batch(1))
+    assert api.get_timeline("S1")["events"] == EVENTS
+
+
+@pytest.mark.soak
+def test_quarantine_restore_after_a_split_commits_no_refused_erasure(cluster):
+    writer_name, other_names = write_around_refused_erasure(cluster, signal.SIGSTOP)
+    api = cluster.get_api(other_names[0])
+    for _ in range(1500):
+        api.save_events(make_batch(1))
+    run_operation(cluster, "shard", "split", *list_shard_ids(cluster))
+    cluster.send_signal(signal.SIGCONT, writer_name)
+    cluster.wait_until_healthy()
+    wait_until(lambda: list_entries(cluster), "a quarantine entry")
+    assert "Skipped 1 erasure" in cluster.run_command("quarantine", "restore").stdout
+    assert api.get_timeline("S1")["events"] == EVENTS
+
+
+def accept_loss_of_the_erasure(cluster):
+    part_id = min(
+        part["id"] for part in cluster.list_parts(0) if part["rows"] == 1 and part["level"]
+    )
+    cluster.run_command("local", "stop", *NODE_NAMES)
+    for name in NODE_NAMES:
+        directory = cluster.get_data_directory(name)
+        for path in list_part_files(directory):
+            if part_id in path.name:
+                path.unlink()
+        for path in list_segment_files(directory):  # They may still have the merge's inputs.
+            path.unlink()
+    cluster.start_processes(*NODE_NAMES)
+    command = "accept-loss", "--shard=1", "--yes"
+    wait_until(
+        lambda: cluster.run_command(*command, expected_exit_code=None).returncode == 0,
+        "accept-loss",
+    )
+
+
+def test_accept_loss_salvages_an_erasure_from_its_refused_attempt(cluster):
+    api = cluster.get_api()
+    api.save_events(EVENTS)
+    quarantine_refused_erasure(cluster, "S1")
+    assert "Skipped 1 erasure" in cluster.run_command("quarantine", "restore").stdout
+    assert api.get_timeline("S1")["events"] == EVENTS
+    erase_shipments(api, ["S1"], to=TO_TIME)
+    merge_insert_parts(cluster, lambda: make_batch(2))
+    accept_loss_of_the_erasure(cluster)
+    assert api.save_events(EVENTS).get("erased") == len(EVENTS)
+
+
+@pytest.mark.soak
+def test_accept_loss_salvages_an_erasure_from_a_decided_entry(cluster, tmp_path):
+    api = cluster.get_api()
+    save_merged_part(cluster, event_count=10)
+    journal_directory = cluster.get_data_directory("node-2") / "manifests"
+    shutil.copytree(journal_directory, tmp_path / "journals")
+    with cluster.pause_processes("node-1"):  # So node-2 is a holder.
+        erase_shipments(api, ["S1"])
+        cluster.kill_processes("node-2")
+    shutil.copytree(tmp_path / "journals", journal_directory, dirs_exist_ok=True)
+    for _ in range(8500):  # More than the edits that a coordinator retains.
+        api.save_events(make_batch(1))
+    merge_insert_parts(cluster, lambda: make_batch(1))
+    cluster.start_processes("node-2")
+    cluster.wait_until_healthy()
+    api.save_events(make_batch(1))
+    wait_until(lambda: list_entries(cluster), "a quarantine entry")
+    accept_loss_of_the_erasure(cluster)
+    assert api.save_events([make_event("S1")]).get("erased") == 1
