@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "part/erasure_set.h"
 #include "simulation/cluster/phases.h"
 #include "storage/layout.h"
 #include "unit/gateway/raw_http_client.h"
@@ -143,6 +144,7 @@ void CheckAcceptedLoss(SimulationRun& run, const ShardModel& shard, const Commit
   }
   run.manifest_checker.SetWithheldPart({});
   run.world.IncrementCounter("recovery.loss_accepted");
+  if (HasErasureRows(part.entry.part)) run.world.IncrementCounter("erasure.loss_accepted");
   run.RequireExport("accepted loss", nullptr, proto::CONSISTENCY_STRONG);
   if (run.random.DrawBool(0.5)) return;
 

@@ -50,6 +50,8 @@ struct ModelEvent {
   int visible_entry_count = 0;  // Erasures do not hide an entry. Meaningless once it has expired.
   // The sent erasures that cover it. Each is in the model as an event at kErasureTime.
   std::vector<const ModelEvent*> erasures;
+  // Its part has had no copy, and a writer may still lack it. Such an erasure keeps no event out.
+  bool is_withheld = false;
   std::vector<PartId> part_ids;  // Every committed part that has contained it, oldest first.
 };
 

@@ -22,6 +22,7 @@ enum class ReplicaFault : uint8_t { kNone, kLostNode, kEarlyDamage, kLateDamage,
 // What the operator knows, and has been told by the earlier runs of `recover`.
 struct RecoveryState {
   const Server* faulty_node = nullptr;  // It is absent, emptied or damaged.
+  const Server* absent_node = nullptr;  // It is down or cut off until the recovery has finished.
   // Only its underreplicated parts are damaged, so it seldom causes a refusal.
   const Server* damaged_holder = nullptr;
   // A run has refused, and named one of them. No disk is rolled back in this phase.
@@ -115,10 +116,12 @@ const Server* LoseNode(SimulationRun& run, Server& node) {
   return &node;
 }
 
-bool NamesAbsentNode(const Status& status, const Server& node) {
+// A node that has run, and has been reachable, throughout the command must have answered.
+bool NamesAbsentNode(const Status& status, const Server& node, bool may_be_silent) {
   return absl::IsFailedPrecondition(status) &&
          absl::StrContains(status.message(), "--allow-absent") &&
-         (absl::StrContains(status.message(), node.GetName() + " did not answer") ||
+         ((may_be_silent &&
+           absl::StrContains(status.message(), node.GetName() + " did not answer")) ||
           absl::StrContains(status.message(), node.GetName() + " was emptied"));
 }
 
@@ -134,10 +137,13 @@ Task<Status> RunRecovery(SimulationRun& run, RecoveryState& state) {
       .on_progress = [](const std::string& line) { spdlog::info("recover: {}", line); }};
   const bool may_be_refused = state.faulty_node != nullptr && !state.allows_absent_nodes;
   if (may_be_refused && run.random.DrawBool(0.7)) options.timeout = kShortRecoverTimeout;
+  const Server* const node = state.faulty_node ? state.faulty_node : state.damaged_holder;
+  const bool is_absent = node != nullptr && (node == state.absent_node || !node->IsRunning());
+  const uint64_t crash_count = node != nullptr ? node->process.GetCrashCount() : 0;
   Status status = (co_await RecoverCluster(run.cluster.GetClientRuntime(), options)).status();
   options.timeout = kRecoverTimeout;
-  const Server* const node = state.faulty_node ? state.faulty_node : state.damaged_holder;
-  if (node != nullptr && !state.allows_absent_nodes && NamesAbsentNode(status, *node)) {
+  if (node != nullptr && !state.allows_absent_nodes &&
+      NamesAbsentNode(status, *node, is_absent || node->process.GetCrashCount() != crash_count)) {
     spdlog::info("recover: {}", status.ToString());
     run.world.IncrementCounter("recovery.absent_node_named");
     options.allows_absent_nodes = state.allows_absent_nodes = true;
@@ -166,7 +172,7 @@ void RecoverWithoutHolders(SimulationRun& run, Server& damaged_node, Server& abs
   absent_node.process.LosePower();
   run.damage_injector.DamageUnderreplicatedParts(damaged_node);
   StartServers(run, &absent_node);
-  RecoveryState state{.faulty_node = &absent_node};
+  RecoveryState state{.faulty_node = &absent_node, .absent_node = &absent_node};
   std::optional<Status> status;
   TaskScope command;
   command.Spawn(World::StoreResult(RunRecovery(run, state), status));
@@ -238,22 +244,21 @@ void RunLogLoss(SimulationRun& run, bool must_lose_holders) {
     state.damaged_holder = &damaged_node;
   }
   const bool loses_node = fault == kLostNode;
-  const Server* absent_node = nullptr;
   if (loses_node) {
     Server& node = *run.random.DrawElement(run.cluster.GetNodes());
     state.faulty_node = &node;
-    absent_node = LoseNode(run, node);
+    state.absent_node = LoseNode(run, node);
   } else if (fault == kEarlyDamage) {
     state.faulty_node = &damaged_node;
   }
-  StartServers(run, absent_node);
+  StartServers(run, state.absent_node);
   run.world.GetNetworkOptions() = run.scenario.faults.network;
   run.cluster.GetLogStore().GetOptions() = run.scenario.faults.log;
   run.RunFor(run.random.DrawDuration(kDowntime));
   for (int64_t count = run.random.DrawInteger(0, kMaxInterruptionCount); count > 0; --count) {
     InterruptRecovery(run, state);
     if (fault == kLateDamage) run.damage_injector.DamageOnePart(damaged_node);
-    StartServers(run, absent_node);
+    StartServers(run, state.absent_node);
   }
   run.world.GetNetworkOptions() = run.scenario.network;
   run.cluster.GetLogStore().GetOptions() = run.scenario.log;

@@ -259,11 +259,20 @@ void ManifestChecker::ApplyAcceptedLoss(ShardModel& shard, const proto::ShardEdi
                                           log_index_, withheld_part_);
   }
   // From now on they are like events that were sent and never saved.
+  const auto forget_event = [](ModelEvent& event) {
+    event.acknowledgements.clear();
+    event.commit_version = 0;
+    event.visible_entry_count = 0;
+  };
   for (ModelEvent* event : removed.mapped()->events) {
-    if (!shard.IsEventCounted(*event)) continue;
-    event->acknowledgements.clear();
-    event->commit_version = 0;
-    event->visible_entry_count = 0;
+    if (shard.IsEventCounted(*event)) forget_event(*event);
+  }
+  // So are the events that a lost erasure has kept out, or whose bytes it has removed.
+  for (ModelEvent& event : model_.GetEvents()) {
+    if (event.visible_entry_count == 0 && shard.IsEventCounted(event) && !event.IsErased() &&
+        std::ranges::any_of(event.erasures, &ModelEvent::is_withheld)) {
+      forget_event(event);
+    }
   }
 }
 
@@ -328,6 +337,18 @@ void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, Mod
                                  event.Describe());
 }
 
+void ManifestChecker::CheckFirstErasureCommit(const ModelEvent& erasure) {
+  for (const ModelEvent* event : model_.ListTimeline(erasure.GetRow().GetShipmentId())) {
+    if (event->visible_entry_count == 0 || model_.MayBeRemoved(*event) ||
+        !IsLowerOrder(erasure.stamp.order_version, event->stamp.order_version) ||
+        std::ranges::count(event->erasures, &erasure) == 0) {
+      continue;
+    }
+    verdict_.ReportSafetyViolation("late erasure", "version {:#x} erases the later {}", log_index_,
+                                   event->Describe());
+  }
+}
+
 void ManifestChecker::ApplyReorder(const Erasure& reorder) {
   ModelEvent* const event = model_.FindNamedEvent(reorder);
   const int64_t version = reorder.order_version;
@@ -384,6 +405,7 @@ const CommittedPart* ManifestChecker::LoadPart(const ShardModel& shard, const Ma
       return false;
     }
     CheckStamp(entry, row.stamp, *event);
+    if (erasure && event->part_ids.empty()) CheckFirstErasureCommit(*event);
     event->part_ids.push_back(id);
     committed.events.push_back(event);
     return true;

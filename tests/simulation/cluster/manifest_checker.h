@@ -134,6 +134,8 @@ class ManifestChecker {
   // order_version.
   bool HasAttempt(const ModelEvent& event, uint64_t order_version, PartId excluded_id = {});
   void CheckStamp(const ManifestEntry& entry, RowStamp stamp, ModelEvent& event);
+  // The reinsertion of a failed attempt must cover no event that was written after that attempt.
+  void CheckFirstErasureCommit(const ModelEvent& erasure);
   void ApplyReorder(const Erasure& reorder);
   void ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit);
   // Removes the withheld part. The edit may also have commits.

@@ -1,5 +1,7 @@
 #include "simulation/cluster/phases.h"
 
+#include "part/erasure_set.h"
+
 namespace waybill {
 namespace {
 
@@ -59,13 +61,16 @@ Task<Status> FindPartInStatus(SimulationRun& run, PartId id) {
 // A write that needs the unavailable part is refused, and one just after its time range succeeds.
 Task<Status> WriteAroundPart(SimulationRun& run, const CommittedPart& part) {
   const EventList resent_batch{run.random.DrawElement(part.events)};
-  if ((co_await run.workload.WriteWithRetries(nullptr, resent_batch, 0s)).empty()) {
+  if ((co_await run.workload.WriteWithRetries(nullptr, resent_batch, 0s)).empty() &&
+      !resent_batch.front()->IsErased()) {
     run.verdict.ReportSafetyViolation("durability", "{} was acknowledged without any copy",
                                       resent_batch.front()->Describe());
   }
   const PartInfo& info = part.entry.part;
-  const EventList batch{
-      &run.workload.GetGenerator().CreateEventAt(info.hash_range, info.time_range.last + 1)};
+  EventGenerator& generator = run.workload.GetGenerator();
+  const EventList batch{HasErasureRows(info)
+                            ? &generator.CreateEventInRange(info.hash_range)
+                            : &generator.CreateEventAt(info.hash_range, info.time_range.last + 1)};
   const bool is_saved = (co_await run.workload.WriteWithRetries(nullptr, batch, 1s)).empty();
   co_return is_saved ? OkStatus() : absl::UnavailableError("a write outside the part is refused");
 }
@@ -84,7 +89,44 @@ const CommittedPart* DrawFilePart(SimulationRun& run, const ShardModel& shard) {
            !shard.hash_range.Contains(shard.live_parts.at(id)->entry.part.hash_range) ||
            std::ranges::any_of(shard.ListNodes(), has_quarantined_copy);
   });
+  const auto has_erasures = [&](PartId id) {
+    return HasErasureRows(shard.live_parts.at(id)->entry.part);
+  };
+  if (std::ranges::any_of(ids, has_erasures) && run.random.DrawBool(0.5)) {
+    std::erase_if(ids, std::not_fn(has_erasures));
+  }
   return ids.empty() ? nullptr : shard.live_parts.at(run.random.DrawElement(ids));
+}
+
+// The replicas must be down.
+void WithholdPart(SimulationRun& run, const ShardModel& shard, const CommittedPart& part) {
+  const PartId id = part.entry.part.id;
+  run.manifest_checker.SetWithheldPart(id);
+  for (Server* node : shard.ListNodes()) run.damage_injector.RemovePart(*node, id);
+  run.fault_injector.StopFaults();
+  run.WaitUntilReady();
+  run.workload.StartClients();
+  run.RequireSuccess("unavailable part", [&] { return FindPartInStatus(run, id); });
+  run.world.IncrementCounter("recovery.part_unavailable");
+  run.RequireSuccess("unavailable part", [&] { return WriteAroundPart(run, part); });
+  run.RunFor(run.random.DrawDuration(kLoadDuration));
+  if (run.random.DrawBool(0.5)) {
+    // Both start with cluster version 4.
+    if (run.manifest_checker.HasOrderStamps()) {
+      CheckAcceptedLoss(run, shard, part);
+      return run.StopClients();
+    }
+    CheckLossIsRefused(run, shard, part);
+    if (run.HasFailed()) return;
+  }
+
+  Server& node = *run.random.DrawElement(shard.replicas).node;
+  node.process.Crash();
+  node.process.GetDisk().OverwriteFile(GetPartFilePath(id), part.bytes);
+  run.manifest_checker.SetWithheldPart({});
+  run.StopClients();
+  run.RequireExport("unavailable part", nullptr, proto::CONSISTENCY_STRONG);
+  run.world.IncrementCounter("recovery.part_found_again");
 }
 
 }  // namespace
@@ -173,33 +215,11 @@ void CheckUnavailablePart(SimulationRun& run) {
   run.RunFor(1s);  // A merge whose commit is on its way may still replace any part.
   const CommittedPart* const part = DrawFilePart(run, shard);
   if (part == nullptr) return run.StopClients();
-  const PartId id = part->entry.part.id;
-  run.manifest_checker.SetWithheldPart(id);
-  for (Server* node : shard.ListNodes()) run.damage_injector.RemovePart(*node, id);
-  run.fault_injector.StopFaults();
-  run.WaitUntilReady();
-  run.workload.StartClients();
-  run.RequireSuccess("unavailable part", [&] { return FindPartInStatus(run, id); });
-  run.world.IncrementCounter("recovery.part_unavailable");
-  run.RequireSuccess("unavailable part", [&] { return WriteAroundPart(run, *part); });
-  run.RunFor(run.random.DrawDuration(kLoadDuration));
-  if (run.random.DrawBool(0.5)) {
-    // Both start with cluster version 4.
-    if (run.manifest_checker.HasOrderStamps()) {
-      CheckAcceptedLoss(run, shard, *part);
-      return run.StopClients();
-    }
-    CheckLossIsRefused(run, shard, *part);
-    if (run.HasFailed()) return;
-  }
-
-  Server& node = *run.random.DrawElement(shard.replicas).node;
-  node.process.Crash();
-  node.process.GetDisk().OverwriteFile(GetPartFilePath(id), part->bytes);
-  run.manifest_checker.SetWithheldPart({});
-  run.StopClients();
-  run.RequireExport("unavailable part", nullptr, proto::CONSISTENCY_STRONG);
-  run.world.IncrementCounter("recovery.part_found_again");
+  for (ModelEvent* event : part->events) event->is_withheld = IsErasureRow(event->GetRow());
+  WithholdPart(run, shard, *part);
+  if (!HasErasureRows(part->entry.part)) return;
+  run.CheckConvergence();
+  for (ModelEvent* event : part->events) event->is_withheld = false;
 }
 
 void CheckDuplicateProcess(SimulationRun& run) {

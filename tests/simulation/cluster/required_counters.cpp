@@ -104,6 +104,7 @@ std::vector<std::string> ListUnreachedCounters(const CounterMap& counters, uint6
                                     "disk.rolled_back",
                                     "disk.torn_write",
                                     "disk.wiped",
+                                    "erasure.loss_accepted",
                                     "erasure.merged_event",
                                     "erasure.refused_event",
                                     "erasure.searched_event",

@@ -227,8 +227,6 @@ Scenario AddChanges(Random& random, Scenario scenario) {
   if (!random.DrawBool(0.3)) return scenario;
   scenario.workload.erasure_probability = random.DrawChoice({0.02, 0.1, 0.3});
   scenario.node.replica.merge.erasure_purge_interval = random.DrawChoice<Duration>({500ms, 10min});
-  // Its part may hold erasures, whose loss stops every read, or be rewritten meanwhile.
-  std::erase(scenario.faults.phases, Phase::kUnavailablePart);
   return scenario;
 }
 

@@ -304,7 +304,7 @@ void Workload::CheckAcknowledgement(const ModelEvent& event, LogIndex token_inde
 void Workload::CheckErasedCount(const EventList& saved_events, const WriteResult& result,
                                 Duration start_time) {
   const auto was_acknowledged = [&](const ModelEvent* erasure) {
-    return !erasure->acknowledgements.empty() &&
+    return !erasure->is_withheld && !erasure->acknowledgements.empty() &&
            erasure->acknowledgements.front().time < start_time;
   };
   uint64_t min_count = 0;
