@@ -31,7 +31,7 @@ without the profile and 4.0.0 was the release build, so these are upper bounds.
 
 `followed_log_model_test.cpp` draws the rotation, names, compression, links, equal heads, holes, reordered writes, leases, stops and
 outages, on real files and a simulated clock. The old logic, given that clock, passed 46 of the first 100 seeds: 38 skipped a line and 1
-invented one. The final code passes seeds 6,000,000 to 6,009,999. Each earlier run of up to 10,000 new seeds had one to six failures,
+invented one. The code then passed seeds 6,000,000 to 6,009,999, and with the rule for first cells 7,000,000 to 7,009,999, at the first try. Each earlier run of up to 10,000 new seeds had one to six failures,
 so more may remain. My wrong guesses, which it found:
 
 - A position before its line end also matches a longer line of another file, whose rest then became a row.
@@ -42,8 +42,24 @@ so more may remain. My wrong guesses, which it found:
 
 The model permits a false gap and reordering in one case: `copytruncate` of a file whose successor has the same head and tail.
 
-## What stays open
+## The rest of a row after `copytruncate`
 
-A file that is written and deleted during a stop may leave no trace. `copytruncate` can lose the start of a row after a copy that
-ends with a whole line. I rejected the first row after a truncation whenever the writer had been seen to split a line. With real
-logrotate and a buffered writer, that rejected valid rows in 6 of 6 runs, so I undid it.
+`copytruncate` can lose the start of a row after a copy that ends with a whole line. If the loss ends within the first cell, the rest has every column.
+
+| option | result |
+|---|---|
+| Reject the first row after a truncation if the writer has ever split a line | With real logrotate and a buffered writer, it rejected valid rows in 6 of 6 runs, so I undid it. |
+| Reject every such row | It loses a valid event at each rotation. |
+| **Reject it if its first cell is shorter than an earlier one, and none had its shape** | Chosen. The shape is the size, and whether the first byte is a digit. For ids or times of one width it is exact. |
+
+The shapes are two words in the position, sampled from up to 64 rows of each batch. A valid row is rejected only if it is the first with its shape.
+
+## What no rule can decide
+
+In each case two histories leave the same files, and need opposite results.
+
+- **`23,...` after a truncation, in a log that has had `123` and `45`.** It is a whole row in one history, and the rest of one in the other.
+- **A file that is written and deleted during a stop.** If the file that the checkpoint knows is gone, that is a gap. Otherwise, with dates as names or with
+  `copytruncate` of a file that was empty, the directory equals one in which nothing was written. Only a gap at every restart would be safe.
+- **`scans.2.log` grows beside `scans.log`.** It is another log, or a rotation that one of this log's processes still has open. Skipping it would lose lines in the
+  second history. In the first, reading it stores real events, which are duplicates if their own command has the same flags. So it is read.

@@ -13,7 +13,6 @@ import pytest
 from harness.commands import BINARY_PATH, run_waybill, start_command
 from harness.events import decode_ndjson, encode_ndjson, make_event, make_shipment_id, make_timeline
 from harness.input_formats import encode_events
-from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.mock_server import format_response, serve_responses
 from harness.releases import get_release_binary
 from harness.waiting import wait_until
@@ -244,7 +243,6 @@ def test_truncation_under_a_writer_without_append_mode(api, log):
     assert "has no rotated copy" in command.read_stderr() and "from line 2 on" in str(gap)
 
 
-@mark_known_issue("nothing shows that copytruncate has lost the start of a row")
 def test_rest_of_a_row_that_copytruncate_has_cut_is_not_stored(api, log):
     events = make_timeline(3)
     header, *rows = encode_events(events, "csv").splitlines(keepends=True)
@@ -254,8 +252,8 @@ def test_rest_of_a_row_that_copytruncate_has_cut_is_not_stored(api, log):
         log.rotate_file("copytruncate")
         log.append_text(rows[1][5:] + rows[2])
         wait_for_timeline(api, command, events[::2])
-    with expect_known_issue():
-        assert api.get_timeline(events[0]["shipment_id"][5:])["events"] == []
+        assert stop_command(command)["rejected_count"] == 1
+    assert api.get_timeline(events[0]["shipment_id"][5:])["events"] == []
 
 
 def test_files_that_are_deleted_during_an_outage_are_sent(api, log):

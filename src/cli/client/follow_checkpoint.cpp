@@ -33,6 +33,9 @@ FollowPosition ParsePosition(const Json& entry) {
   }
   position.csv_header = entry.value("csv_header", "");
   position.csv_delimiter = entry.value("csv_delimiter", ",")[0];
+  auto& size_masks = position.first_cell_shapes.size_masks;
+  size_masks = entry.value("first_cell_sizes", size_masks);
+  position.live_inode = entry.value("live_inode", uint64_t{0});
   return position;
 }
 
@@ -43,6 +46,8 @@ Json FormatPosition(const FollowPosition& position) {
   if (position.csv_header.empty()) return entry;
   entry["csv_header"] = position.csv_header;
   entry["csv_delimiter"] = std::string(1, position.csv_delimiter);
+  entry["first_cell_sizes"] = position.first_cell_shapes.size_masks;
+  entry["live_inode"] = position.live_inode;
   return entry;
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/client/first_cell_shapes.h"
 #include "cli/client/log_file.h"
 #include "event/input/record.h"
 
@@ -18,6 +19,9 @@ struct FollowPosition {
   std::optional<BatchFormat> format;
   char csv_delimiter = ',';
   std::string csv_header;  // The text of the row, or empty.
+  // These two pass from each CSV file to the next. A truncation keeps the live file's inode.
+  FirstCellShapes first_cell_shapes;
+  uint64_t live_inode = 0;
 
   bool operator==(const FollowPosition&) const = default;
 };

@@ -196,8 +196,13 @@ class FollowedLog final : public BatchStream {
                !ParseCsvHeader(first_line, std::nullopt, dialect_.layout).ok()) {
       position.csv_header = previous.csv_header;
       position.csv_delimiter = previous.csv_delimiter;
-      is_first_line_suspect_ = tracker_.MayStartWithinLine(*selection_.tracked) &&
-                               MayEndCutRow(selection_.tracked->head, position.csv_delimiter);
+      const SharedTrackedFile& live = tracker_.GetDirectory().GetLiveFile();
+      const bool may_lack_start =
+          live && live->id.inode == previous.live_inode &&
+          previous.first_cell_shapes.MayBeCutRow(first_line, position.csv_delimiter);
+      is_first_line_suspect_ =
+          (may_lack_start || tracker_.MayStartWithinLine(*selection_.tracked)) &&
+          MayEndCutRow(selection_.tracked->head, position.csv_delimiter);
     }
   }
 
@@ -237,11 +242,19 @@ class FollowedLog final : public BatchStream {
         TrimTrailingWhitespace(RemoveByteOrderMark(cursor_->GetText().substr(0, size))).empty()) {
       return;
     }
-    FollowPosition position{cursor_->ConsumeText(size), end.line, reader_->FindFormat()};
+    FollowPosition position{.line = end.line, .format = reader_->FindFormat()};
     if (const CsvHeader* const header = reader_->FindCsvHeader()) {
       position.csv_header = header->text;
       position.csv_delimiter = header->delimiter;
+      const FollowPosition& previous = tracker_.GetLastPosition();
+      position.live_inode = selection_.is_live ? selection_.tracked->id.inode : previous.live_inode;
+      position.first_cell_shapes = previous.first_cell_shapes;
+      if (!is_first_line_suspect_) {
+        position.first_cell_shapes.AddRows(cursor_->GetText().substr(0, size), header->text,
+                                           header->delimiter);
+      }
     }
+    position.prefix = cursor_->ConsumeText(size);
     tracker_.AdvancePosition(*selection_.tracked, position);
   }
 

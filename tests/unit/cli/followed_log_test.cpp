@@ -114,6 +114,24 @@ TEST_F(FollowedLogTest, RowThatGrowsAfterItsRejectionIsReadWhole) {
   EXPECT_THAT(FollowLog(), ElementsAre("1234,1"));
 }
 
+TEST_F(FollowedLogTest, FirstRowAfterATruncationNeedsTheShapeOfAnEarlierOne) {
+  AppendText(path_, "shipment_id,event_time\nS12,1\nS1234,2\n");
+  FollowLog();
+  int copy_number = 0;
+  const auto truncate_and_follow = [&](std::string_view text) {
+    std::filesystem::copy_file(path_, fmt::format("{}.{}", path_, ++copy_number));
+    std::ofstream(path_) << text;
+    return FollowLog();
+  };
+  EXPECT_THAT(truncate_and_follow("S56,3\n"), ElementsAre("S56,3"));
+  EXPECT_THAT(truncate_and_follow("234,4\nS12,5\n"), ElementsAre("!234,4", "S12,5"));
+  EXPECT_THAT(truncate_and_follow("345,6\n"), ElementsAre("!345,6"));
+  EXPECT_THAT(truncate_and_follow("1234567,7\n"), ElementsAre("1234567,7"));
+  std::filesystem::rename(path_, path_ + ".9");
+  AppendText(path_, "8,8\n");
+  EXPECT_THAT(FollowLog(), ElementsAre("8,8")) << "a rename loses no text";
+}
+
 TEST_F(FollowedLogTest, DeletedFileThatWasIdleWithoutALeaseIsNoGap) {
   has_leases_ = false;
   AppendText(path_, "{}\n");

@@ -1,0 +1,24 @@
+// Recognizes the rest of a CSV row whose start copytruncate has lost, within its first cell. Such a
+// rest has every column, so only the earlier rows can show that it is none. See
+// journal/followed-file-identity.md.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace waybill {
+
+// The shape of a cell is its size, and whether it starts with a digit.
+struct FirstCellShapes {
+  // Adds those of the first lines of text, other than header.
+  void AddRows(std::string_view text, std::string_view header, char delimiter);
+  // Whether no added cell has the shape of row's first one, and some cell is longer.
+  bool MayBeCutRow(std::string_view row, char delimiter) const;
+  bool operator==(const FirstCellShapes&) const = default;
+
+  // A bit for each size up to 63, for the cells without a leading digit and for those with one.
+  std::array<uint64_t, 2> size_masks{};
+};
+
+}  // namespace waybill
