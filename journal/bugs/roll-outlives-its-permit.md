@@ -8,7 +8,6 @@ Found by independent model testers.
 - **Fix.** A process is skipped only if its restart changed its release, to the one that this run starts, and the run fails if two
   releases remain. A supervising shell starts each command only before the permit's expiry, and kills its descendants at a timeout or at
   the run's death. A process group would have taken the terminal from `ssh`.
-- **Open.** The remote half of an `ssh` cannot be fenced. If one build of the new release replaces another during a halt, the finished
-  processes keep the first: no process reports more than its release.
+- **Open.** The remote half of an `ssh` cannot be fenced.
 - **Cost.** A halted run that changes no release restarts every process again.
 - **Test.** `test_upgrade_roll.py`: the rollback with `lacks_package`, `test_run_skips_nothing_...` and `test_command_does_not_outlive_...`.

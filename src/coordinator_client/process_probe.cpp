@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/build_id.h"
 #include "common/version.h"
 
 namespace waybill {
@@ -15,7 +16,8 @@ constexpr Method<proto::IdentifyProcessRequest, proto::IdentifyProcessResponse> 
 constexpr Duration kReleaseProbeTimeout = 2s;
 
 Task<StatusOr<proto::IdentifyProcessResponse>> ReturnIdentity(
-    proto::IdentifyProcessResponse identity) {
+    proto::IdentifyProcessResponse identity, bool needs_build_id) {
+  if (needs_build_id) identity.set_build_id(GetBuildId());
   co_return identity;
 }
 
@@ -23,8 +25,8 @@ Task<StatusOr<proto::IdentifyProcessResponse>> ReturnIdentity(
 
 void AddIdentifyMethod(RpcServer& server, const proto::IdentifyProcessResponse& identity) {
   for (const auto method : {kIdentifyProcessMethod, kProbeReleaseMethod}) {
-    server.AddMethod(method, [&identity](const proto::IdentifyProcessRequest&) {
-      return ReturnIdentity(identity);
+    server.AddMethod(method, [&identity](const proto::IdentifyProcessRequest& request) {
+      return ReturnIdentity(identity, request.needs_build_id());
     });
   }
 }

@@ -14,7 +14,6 @@ import pytest
 from harness.commands import BINARY_PATH, run_waybill, start_waybill
 from harness.etcd import EtcdMembers
 from harness.events import make_batch
-from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.load import run_load
 from harness.releases import get_previous_binary, get_release_binary
 from harness.upgrades import list_outdated_processes, start_previous_release
@@ -215,9 +214,13 @@ def test_command_does_not_outlive_its_run_or_start_without_its_permit(new_cluste
     wait_until(lambda: has_ended(list_pids()[1]), "the end of the timed-out command")
 
 
-@mark_known_issue("a process reports its release, and not its build")
 def test_continued_run_replaces_another_build_of_its_release(script, tmp_path):
     first_build = shutil.copy(BINARY_PATH, tmp_path / "first-build")
+    with open(first_build, "r+b") as file:
+        # The note's type is NT_GNU_BUILD_ID, and the id follows its name.
+        note_header = b"\3\0\0\0GNU\0"
+        file.seek(file.read(4096).index(note_header) + len(note_header))
+        file.write(b"another")
     script.set_binary(first_build)
     (tmp_path / "fail-node-1").touch()
     script.run_roll(expected_exit_code=1)
@@ -225,8 +228,7 @@ def test_continued_run_replaces_another_build_of_its_release(script, tmp_path):
     (tmp_path / "fail-node-1").unlink()
     script.set_binary(BINARY_PATH)
     script.run_roll()
-    with expect_known_issue():
-        assert len(set(script.take_stopped_names())) == PROCESS_COUNT
+    assert len(set(script.take_stopped_names())) == PROCESS_COUNT
 
 
 def test_command_without_a_name_is_refused(cluster):

@@ -99,7 +99,8 @@ StatusOr<RollProgress> RollPermit::TryAcquire() {
     progress = {record.target(),
                 record.binary_version(),
                 {record.batch().begin(), record.batch().end()},
-                {record.done().begin(), record.done().end()}};
+                {record.done().begin(), record.done().end()},
+                record.build_id()};
     return OkStatus();
   }));
   renewer_ = std::jthread([this](const std::stop_token& stop) { RenewUntilStopped(stop); });
@@ -110,6 +111,7 @@ Status RollPermit::StoreProgress(const RollProgress& progress) {
   return UpdateOwnRecord([&](Record& record) {
     record.set_target(progress.target);
     record.set_binary_version(progress.binary_version);
+    record.set_build_id(progress.build_id);
     record.mutable_batch()->Assign(progress.batch.begin(), progress.batch.end());
     record.mutable_done()->Assign(progress.done.begin(), progress.done.end());
   });

@@ -26,6 +26,7 @@ struct RollProgress {
   std::string binary_version;   // With which the restarted processes have registered.
   std::set<std::string> batch;  // These may be down, so a later run restarts them first.
   std::set<std::string> done;   // Their restart has changed their release to binary_version.
+  uint64_t build_id = 0;        // Of their binary, or 0 if its release reports none.
 };
 
 class RollPermit {

@@ -11,6 +11,7 @@
 
 #include "cli/roll/roll_permit.h"
 #include "coordinator/failover/handover.h"
+#include "coordinator_client/reconnecting_call.h"
 #include "coordinator_client/stop_survey.h"
 #include "manifest/topology.h"
 #include "manifest/upgrade_rules.h"
@@ -22,6 +23,7 @@ namespace waybill {
 namespace {
 
 constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kIdentifyTimeout = 5s;
 constexpr size_t kDefaultBatchCount = 16;
 
 std::vector<std::string> ListNames(const FleetBatch& processes) {
@@ -56,6 +58,17 @@ Task<StatusOr<std::vector<std::string>>> FetchStopObstacles(Runtime& runtime,
                                                             StopRequest request) {
   RpcClient rpc(runtime);
   co_return co_await CheckStop(runtime.clock, rpc, std::move(status), std::move(request));
+}
+
+Task<StatusOr<proto::IdentifyProcessResponse>> FetchIdentity(Runtime& runtime,
+                                                             std::string rpc_address) {
+  RpcClient rpc(runtime);
+  proto::Process process;
+  process.set_rpc_address(std::move(rpc_address));
+  proto::IdentifyProcessRequest request;
+  request.set_needs_build_id(true);
+  co_return co_await CallWithReconnect(runtime.clock, rpc, kIdentifyProcessMethod, process, request,
+                                       kIdentifyTimeout);
 }
 
 class RollingRestart {
@@ -229,7 +242,7 @@ class RollingRestart {
   }
 
   // One command may start another binary than in an earlier run, as for a rollback. So a later run
-  // skips a process only if its release shows which binary it has got.
+  // skips a process only if its release and its build show which binary it has got.
   void RecordRestart(const FleetProcess& process, const proto::ClusterStatusResponse& old_status) {
     restarted_keys_.insert(process.GetKey());
     // An etcd member registers no release, and counts as the coordinators before it do.
@@ -237,6 +250,9 @@ class RollingRestart {
     if (process.role != ProcessRole::kEtcd) {
       const std::string version = FindBinaryVersion(status_, process);
       if (std::exchange(progress_.binary_version, version) != version) progress_.done.clear();
+      const auto identity = RunTaskWithTls(readiness_.tls, FetchIdentity, process.rpc_address);
+      const uint64_t build_id = identity.ok() ? identity->build_id() : 0;
+      if (std::exchange(progress_.build_id, build_id) != build_id) progress_.done.clear();
       is_done = version != FindBinaryVersion(old_status, process);
     }
     if (is_done) progress_.done.insert(process.GetKey());
