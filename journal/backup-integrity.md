@@ -89,3 +89,10 @@ A tester suspected that a killed `backup delete` leaves its backup listed as if 
 of its five removals. Before the first, the backup was listed and passed `backup verify`. Before the second, `backup list` called
 it unreadable and exited with 1, because the descriptor goes first. After that it was not listed. I took that for harmless, but a restore still selected it: see
 [the bug](bugs/killed-deletion-leaves-latest-backup.md).
+
+## An unreliable test
+
+`test_descriptor_that_appears_after_a_cancellation_breaks_no_restore` once left a release marker, in 65 runs. I repeated its steps 224 times on a
+loaded machine, with a log of each request. The marker did not recur, but one run failed earlier: the coordinator's check of the previous backup, every 10 s, had
+sent the request that the test holds, so the commit ran on. The test now holds only the commit's listing of `locks/`. By the code, a marker can also exist for a moment
+after `done`, if a slow commit has been repeated on another node. So the test waits for its removal, as it did for the uploads. That this caused the first failure is a guess.

@@ -112,9 +112,11 @@ class Location:
         return self.server.list_keys(f"{self.prefix}/{subdirectory}/")
 
     def wait_until_idle(self):
-        """A superseded task aborts its own uploads."""
+        """A superseded task aborts its own uploads, and removes its own release marker."""
         wait_until(lambda: not self.server.list_uploads(self.prefix), "the end of the uploads")
-        assert self.list_keys("locks") == []
+        wait_until(
+            lambda: not self.list_keys("locks"), "the removal of the locks and their markers"
+        )
 
 
 @pytest.fixture
@@ -315,6 +317,9 @@ def test_descriptor_that_appears_after_a_cancellation_breaks_no_restore(
 
     def delay_descriptor(request):
         """Let the upload complete, and hide the object before the node's next request."""
+        # The coordinator's check of the previous backup sends requests too, but lists no locks.
+        if not request.query.get("prefix", "").endswith("/locks/"):
+            return
         if descriptors or not (keys := set(location.list_keys("backups")) - {earlier_key}):
             return
         [key] = keys
