@@ -25,7 +25,19 @@ cluster must hold one key for each of 10,000 customers. The limit was 256, becau
   page, so a right guess of a hidden event gets the answer of a wrong one. Unlike another key's, this cursor is refused if its event
   or an earlier tie has been retracted.
 
-Response times, and the hidden bytes in a page's size limit, remain observable.
+Response times remain observable, and so do the ends of an export's chunks, which its timing would show anyway.
+
+## The size of a page
+
+A page ended at 4 MiB of whole rows, so its length showed the size of the hidden fields. So did the 413 of a large `latest` request.
+
+| option | result |
+|---|---|
+| A fixed row count that fits the largest events | Four events a page. |
+| The gateway reads on until the visible bytes fill a page | The page would span versions, and could have a retracted event and its replacement. |
+| **The replicas remove the hidden fields** | Chosen. The order and the cursors need the tie breaker of the whole row, so a response carries those. |
+
+A replica of release 4.0 returns whole rows, and the gateway then computes the tie breakers as before.
 
 ## Storing 10,000 keys
 

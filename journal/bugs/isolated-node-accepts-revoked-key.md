@@ -16,6 +16,4 @@ Found by an independent model tester, by reading.
   reads if N has all replicas of a shard, and the status and the metrics in any case. So they work in the second.
   A refused connection would tell the histories apart, but a host without power sends none. Only the other side can act:
   `keys revoke` exits with 1 and names N, so a revocation that succeeds is in force everywhere.
-- **Tests.** `test_isolated_node_stops_accepting_a_revoked_key`, `NoticesMoreRevocationsThanAnAnswerLists`.
-  Expected to fail: `test_replicas_that_are_cut_off_together_refuse_a_revoked_key`,
-  `test_isolated_node_refuses_its_metrics_to_a_revoked_key`.
+- **Tests.** `test_isolated_node_stops_accepting_a_revoked_key`, `NoticesMoreRevocationsThanAnAnswerLists`. `test_key_lease.py`.

@@ -1,1 +1,2 @@
-waybill_add_layer(coordinator waybill_coordinator_client waybill_etcd waybill_metrics waybill_storage)
+waybill_add_layer(coordinator waybill_coordinator_client waybill_etcd waybill_metrics waybill_storage
+  OpenSSL::Crypto)

@@ -49,8 +49,7 @@ std::optional<uint64_t> ParseOrderVersion(std::string_view text) {
   return text.empty() ? 0 : ParseHex64(text);
 }
 
-std::string FormatTimeAndTieBreaker(RowView row) {
-  const Fingerprint tie_breaker = row.ComputeTieBreaker();
+std::string FormatTimeAndTieBreaker(RowView row, Fingerprint tie_breaker) {
   return fmt::format("{:016x}{:016x}{:016x}", uint64_t(row.GetTime()), tie_breaker.high,
                      tie_breaker.low);
 }
@@ -164,9 +163,12 @@ void ConsumeCursorTies(std::string_view& cursor, proto::ReturnedTies& ties) {
   ToProto({count, int64_t((*words)[0]), (*words)[1]}, &ties);
 }
 
-std::string FormatTimelineCursor(RowView last_row, uint64_t order_version, bool is_descending) {
+std::string FormatTimelineCursor(RowView last_row, uint64_t order_version, bool is_descending,
+                                 std::optional<Fingerprint> tie_breaker) {
+  if (!tie_breaker) tie_breaker = last_row.ComputeTieBreaker();
   return fmt::format("{}{:016x}{}{}", GetTimelinePrefix(is_descending), last_row.GetHash(),
-                     FormatTimeAndTieBreaker(last_row), FormatOrderVersion(order_version));
+                     FormatTimeAndTieBreaker(last_row, *tie_breaker),
+                     FormatOrderVersion(order_version));
 }
 
 StatusOr<proto::TimelineKey> ParseTimelineCursor(std::string_view cursor,
@@ -229,7 +231,7 @@ StatusOr<std::string> ComputeExportCursor(std::string_view event_json, std::stri
   std::string row_bytes;
   RETURN_IF_ERROR(EventParser().ParseEvent(event_json, row_bytes));
   const RowView row(row_bytes.data());
-  return fmt::format("{}{}{}", format, FormatTimeAndTieBreaker(row),
+  return fmt::format("{}{}{}", format, FormatTimeAndTieBreaker(row, row.ComputeTieBreaker()),
                      absl::BytesToHexString(std::string(row.GetShipmentId())));
 }
 

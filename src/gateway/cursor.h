@@ -40,7 +40,9 @@ std::string FormatCursorTies(const CursorTies& ties);
 void ConsumeCursorTies(std::string_view& cursor, proto::ReturnedTies& ties);
 
 // Returns the cursor for the rows that follow last_row in its shipment's timeline.
-std::string FormatTimelineCursor(RowView last_row, uint64_t order_version, bool is_descending);
+// A row without its hidden fields needs the tie breaker of the whole one.
+std::string FormatTimelineCursor(RowView last_row, uint64_t order_version, bool is_descending,
+                                 std::optional<Fingerprint> tie_breaker = std::nullopt);
 // Fails if cursor belongs to another shipment or order.
 StatusOr<proto::TimelineKey> ParseTimelineCursor(std::string_view cursor,
                                                  std::string_view shipment_id, bool is_descending);

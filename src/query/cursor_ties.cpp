@@ -19,10 +19,10 @@ bool HasSubset(std::span<const Fingerprint> ties, uint64_t count, uint64_t diges
 
 }  // namespace
 
-void CursorTies::AddRow(RowView row, uint64_t order_version) {
+void CursorTies::AddTie(Fingerprint tie_breaker, uint64_t order_version) {
   ++count;
   max_order_version = std::max(max_order_version, int64_t(order_version));
-  digest += row.ComputeTieBreaker().low;
+  digest += tie_breaker.low;
 }
 
 CursorTies FromProto(const proto::ReturnedTies& ties) {

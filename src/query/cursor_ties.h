@@ -12,7 +12,10 @@ namespace waybill {
 // The ties of a cursor's row that the earlier pages had, including that row. The members are those
 // of proto::ReturnedTies.
 struct CursorTies {
-  void AddRow(RowView row, uint64_t order_version);
+  void AddRow(RowView row, uint64_t order_version) {
+    AddTie(row.ComputeTieBreaker(), order_version);
+  }
+  void AddTie(Fingerprint tie_breaker, uint64_t order_version);
 
   uint64_t count = 0;
   int64_t max_order_version = INT64_MIN;

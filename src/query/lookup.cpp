@@ -17,6 +17,7 @@ class TimelineCollector {
         tie_detector_(lookup.after_ties),
         erasures_(FindErasureSet(lookup.parts)),
         key_filter_(lookup.key_filter.get()),
+        projection_(lookup.projection.get()),
         max_row_count_(max_row_count),
         time_range_(lookup.time_range) {
     heap_.clear();
@@ -50,9 +51,11 @@ class TimelineCollector {
 
     if (bytes_.size() > 2 * byte_count_ + kMinCompactionBytes) CompactBytes();
     heap_.push_back({key, bytes_.size()});
-    bytes_ += row.GetBytes();
+    const std::string_view row_bytes =
+        projection_ ? projection_->ProjectRow(row, projected_row_).GetBytes() : row.GetBytes();
+    bytes_ += row_bytes;
     std::ranges::push_heap(heap_, order_, &Entry::key);
-    byte_count_ += row.GetBytes().size();
+    byte_count_ += row_bytes.size();
     if (heap_.size() > max_row_count_) RemoveLastRow();
     while (byte_count_ > kMaxLookupResponseBytes && heap_.size() > 1) {
       is_truncated_ = true;
@@ -89,6 +92,11 @@ class TimelineCollector {
     std::ranges::sort_heap(heap_, order_, &Entry::key);
     output.reserve(output.size() + byte_count_);
     for (const Entry& entry : heap_) output += GetRowBytes(entry);
+  }
+
+  // Call it after AppendRows.
+  void AppendTieBreakers(TieBreakerWords& words) const {
+    for (const Entry& entry : heap_) AppendTieBreaker(entry.key.tie_breaker, words);
   }
 
  private:
@@ -137,6 +145,8 @@ class TimelineCollector {
   TieCrossingDetector tie_detector_;
   const ErasureSet* erasures_;
   KeyFilter* key_filter_;
+  const FieldProjection* projection_;
+  std::string projected_row_;
   size_t max_row_count_;
   TimeRange time_range_;
   ScratchLease<Storage> storage_;
@@ -239,6 +249,7 @@ StatusOr<proto::TimelineResponse> ReadTimeline(ShipmentLookup& lookup, uint32_t 
     response.set_max_tie_order_version(collector.FindMaxTieOrderVersion());
   }
   collector.AppendRows(*response.mutable_rows());
+  if (lookup.projection) collector.AppendTieBreakers(*response.mutable_tie_breakers());
   return response;
 }
 

@@ -8,6 +8,7 @@
 #include "index/shipment_directory.h"
 #include "part/stamped_row_list.h"
 #include "proto/node.pb.h"
+#include "query/field_projection.h"
 #include "query/read_context.h"
 #include "query/scan_order.h"
 #include "query/timeline_position.h"
@@ -29,7 +30,8 @@ struct ShipmentLookup {
   CursorTies after_ties;
   StampedRowList recent_rows;  // The rows with hash of the parts that parts omits.
   ShipmentLocation location;
-  std::shared_ptr<KeyFilter> key_filter;  // Null if every row is visible.
+  std::shared_ptr<KeyFilter> key_filter;              // Null if every row is visible.
+  std::shared_ptr<const FieldProjection> projection;  // Null if every field is visible.
 };
 
 // Returns the first rows of the lookup, at most limit of them.

@@ -62,10 +62,12 @@ StatusOr<std::vector<ShipmentLookup>> MakeLatestLookups(const proto::LatestReque
   ASSIGN_OR_RETURN(const TimeRange time_range, ParseReadOptions(request.options()));
   std::vector<ShipmentLookup> lookups(request.shipment_ids_size());
   ASSIGN_OR_RETURN(const auto key_filter, KeyFilter::Create(request.options()));
+  const auto projection = FieldProjection::Create(request.visible_fields());
   for (int index = 0; index < request.shipment_ids_size(); ++index) {
     ASSIGN_OR_RETURN(lookups[index],
                      MakeLookup(request.shipment_ids(index), time_range, /*is_descending=*/true));
     lookups[index].key_filter = key_filter;
+    lookups[index].projection = projection;
   }
   return lookups;
 }
@@ -205,6 +207,7 @@ Task<StatusOr<proto::TimelineResponse>> QueryService::HandleTimeline(proto::Time
   CO_ASSIGN_OR_RETURN(ShipmentLookup lookup, MakeLookup(std::move(*request.mutable_shipment_id()),
                                                         time_range, request.is_descending()));
   CO_ASSIGN_OR_RETURN(lookup.key_filter, KeyFilter::Create(request.options()));
+  lookup.projection = FieldProjection::Create(request.visible_fields());
   if (request.has_after()) lookup.after = FromProto(request.after());
   lookup.after_ties = FromProto(request.returned_ties());
 

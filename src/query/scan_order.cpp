@@ -18,16 +18,16 @@ void ToProto(const ScanKey& key, proto::ScanKey* output) {
   output->set_tie_breaker_low(key.tie_breaker.low);
 }
 
-ScanKey ScanOrder::ComputeKey(RowView row, uint64_t order_version) const {
+ScanKey ScanOrder::ComputeKey(RowView row, uint64_t order_version,
+                              std::optional<Fingerprint> tie_breaker) const {
   if (is_by_shipment) return ComputeShipmentKey(row.GetShipmentId());
-  const Fingerprint tie_breaker = row.ComputeTieBreaker();
-  return {GetPosition(row.GetTime(), row.GetHash()),
-          OrientOrderVersion(order_version),
-          {OrientWord(tie_breaker.high), OrientWord(tie_breaker.low)}};
+  return {GetPosition(row.GetTime(), row.GetHash()), OrientOrderVersion(order_version),
+          OrientTieBreaker(tie_breaker ? *tie_breaker : row.ComputeTieBreaker())};
 }
 
 RowPage::RowPage(const proto::ScanRequest& request)
     : order_{request.is_descending(), request.filter().has_latest()},
+      projection_(FieldProjection::Create(request.visible_fields())),
       max_row_count_(request.max_row_count()),
       max_byte_count_(request.max_byte_count()),
       tie_detector_(FromProto(request.returned_ties())) {
@@ -43,8 +43,13 @@ void RowPage::OfferRow(RowView row, uint64_t order_version, const ErasureSet* er
   const bool is_skipped = after_key_ && key <= *after_key_;
   if (after_key_ && key.position == after_key_->position)
     tie_detector_.AddTie(row, order_version, is_skipped, erasures);
-  if (is_skipped) return;
-  if (end_key_ && key >= *end_key_) return;
+  OfferRow(row, key);
+}
+
+void RowPage::OfferRow(RowView row, const ScanKey& key) {
+  if ((after_key_ && key <= *after_key_) || (end_key_ && key >= *end_key_)) return;
+  std::string buffer;
+  if (projection_) row = projection_->ProjectRow(row, buffer);
   if (!rows_.emplace(key, row.GetBytes()).second) return;
   byte_count_ += row.GetBytes().size();
   while (rows_.size() > max_row_count_ || (byte_count_ > max_byte_count_ && rows_.size() > 1)) {
@@ -70,6 +75,9 @@ void RowPage::MoveRows(proto::ScanResponse& response) {
   for (const auto& [key, row] : std::exchange(rows_, {})) {
     response.mutable_rows()->append(row);
     response.add_order_versions(order_.OrientOrderVersion(key.order_version));
+    if (projection_) {
+      AppendTieBreaker(order_.OrientTieBreaker(key.tie_breaker), *response.mutable_tie_breakers());
+    }
   }
 }
 
@@ -82,7 +90,8 @@ CursorTies RowPage::SummarizeLastTies() const {
     if (ties.count == 0) return {};
   }
   for (auto tie = first_tie; tie != rows_.end(); ++tie) {
-    ties.AddRow(RowView(tie->second.data()), order_.OrientOrderVersion(tie->first.order_version));
+    ties.AddTie(order_.OrientTieBreaker(tie->first.tie_breaker),
+                order_.OrientOrderVersion(tie->first.order_version));
   }
   return ties;
 }

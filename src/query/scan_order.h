@@ -13,6 +13,7 @@
 #include "part/row_stamp.h"
 #include "proto/query.pb.h"
 #include "query/cursor_ties.h"
+#include "query/field_projection.h"
 
 namespace waybill {
 
@@ -57,7 +58,12 @@ struct ScanOrder {
   ScanPosition GetPosition(int64_t time_us, uint64_t hash) const {
     return {OrientWord(time_us), OrientWord(hash)};
   }
-  ScanKey ComputeKey(RowView row, uint64_t order_version) const;
+  Fingerprint OrientTieBreaker(Fingerprint tie_breaker) const {
+    return {OrientWord(tie_breaker.high), OrientWord(tie_breaker.low)};
+  }
+  // A row without its hidden fields needs the tie breaker of the whole one.
+  ScanKey ComputeKey(RowView row, uint64_t order_version,
+                     std::optional<Fingerprint> tie_breaker = std::nullopt) const;
 };
 
 // Keeps the first of the rows that are offered to it, without a gap, within a count and a size.
@@ -68,6 +74,8 @@ class RowPage {
 
   // erasures, unless it is null, has the retractions of the row's shard.
   void OfferRow(RowView row, uint64_t order_version, const ErasureSet* erasures = nullptr);
+  // For a row of a replica's response, which has applied the cursor.
+  void OfferRow(RowView row, const ScanKey& key);
   // Excludes every row after key, because one of them is known to exceed a limit.
   void TruncateAfter(const ScanKey& key);
   // Removes the rows of a range that will be read again. The end key stays, since the other ranges'
@@ -102,6 +110,7 @@ class RowPage {
   void RemoveLastRow();
 
   ScanOrder order_;
+  std::shared_ptr<const FieldProjection> projection_;  // Null if every field is visible.
   size_t max_row_count_;
   size_t max_byte_count_;
   TieCrossingDetector tie_detector_;

@@ -31,11 +31,16 @@ StatusOr<std::optional<ScanKey>> MergeRows(const proto::ScanResponse& response, 
   std::vector<uint64_t> versions(response.order_versions().begin(),
                                  response.order_versions().end());
   versions.resize(rows.size());
-  for (size_t index = 0; index < rows.size(); ++index) page.OfferRow(rows[index], versions[index]);
+  ScanKey key;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    key = page.GetOrder().ComputeKey(rows[index], versions[index],
+                                     GetTieBreaker(response.tie_breakers(), rows, index));
+    page.OfferRow(rows[index], key);
+  }
   page.AddReadPosition(GetReadPosition(response));
   if (!response.has_more()) return std::nullopt;
   if (rows.empty()) return absl::InternalError("a replica returned has_more without any row");
-  return page.GetOrder().ComputeKey(rows.back(), versions.back());
+  return key;
 }
 
 }  // namespace

@@ -150,6 +150,7 @@ Task<Status> Router::AppendLatestRows(proto::LatestRequest request, CollectedRow
   FanOut fan_out;
   for (auto& [shard_index, shard_request] : shard_requests) {
     *shard_request.mutable_options() = request.options();
+    *shard_request.mutable_visible_fields() = request.visible_fields();
     fan_out.Spawn(AppendLatestRowsOfShard(std::move(shard_request), rows));
   }
   co_return co_await fan_out.WaitForAll();

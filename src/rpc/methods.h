@@ -128,6 +128,8 @@ inline constexpr Method<proto::AppendRecoveryRecordRequest, proto::AppendRecover
 // Served by nodes, also before they have registered.
 inline constexpr Method<proto::RevokedKeysRequest, proto::RevokedKeysResponse> kRevokedKeysMethod{
     411};
+inline constexpr Method<proto::RevokedKeysResponse, proto::AddRevocationsResponse>
+    kAddRevocationsMethod{412, true};
 inline constexpr Method<proto::CheckNodeRequest, proto::CheckNodeResponse> kCheckNodeMethod{720};
 inline constexpr Method<proto::CheckEtcdMembersRequest, proto::CheckEtcdMembersResponse>
     kCheckEtcdMembersMethod{721};

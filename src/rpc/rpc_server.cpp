@@ -122,6 +122,12 @@ size_t RpcServer::Caller::GetQueuedByteCount() const {
   return session == nullptr ? 0 : session->GetQueuedByteCount();
 }
 
+bool RpcServer::Caller::HasAdminRights() const {
+  if (!session_) return true;
+  const std::shared_ptr<Session> session = session_->lock();
+  return session != nullptr && session->HasAdminRights();
+}
+
 RpcServer::RpcServer(Runtime& runtime) : runtime_(runtime), lookups_(runtime.clock) {}
 
 RpcServer::~RpcServer() = default;

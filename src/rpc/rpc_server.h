@@ -35,6 +35,8 @@ class RpcServer {
 
     // Of the responses that wait to be sent. 0 once the connection has closed.
     size_t GetQueuedByteCount() const;
+    // As Method::requires_admin demands. False once the connection has closed.
+    bool HasAdminRights() const;
     RequestClass GetClass() const { return request_class_; }
     // Counts from the request's arrival, so it is never before the caller's own deadline.
     TimePoint GetDeadline() const { return deadline_; }

@@ -13,9 +13,12 @@ import pytest
 
 from harness import disk_faults
 from harness.api import build_timeline_path, retry_request
+from harness.certificates import connect_to
 from harness.cluster import reserve_cluster
 from harness.commands import run_waybill, run_waybill_json
+from harness.credentials import Credentials
 from harness.events import assert_stored_once, encode_ndjson, make_batch
+from harness.rpc import call_method, encode_field
 from harness.waiting import wait_until
 
 NODE_NAMES = ["node-0", "node-1", "node-2"]
@@ -254,6 +257,24 @@ def test_revocation_ends_an_export(secured_cluster):
     with pytest.raises(http.client.IncompleteRead):
         response.read()
     connection.close()
+
+
+def test_certificate_of_a_node_creates_no_key(secured_cluster):
+    cluster, update_keys_method_id, admin_role = secured_cluster, 410, 3
+    client_key_texts = "", UNKNOWN_KEY, cluster.create_key("write")["key"]
+    key_ids = list_key_ids(cluster)
+    credentials = Credentials(cluster.ca_path, cluster.directory / "tls/hosts/node/identity.pem")
+    key = encode_field(1, hashlib.sha256(UNKNOWN_KEY.encode()).digest()) + encode_field(
+        2, admin_role
+    )
+    # Two of them forward the request, with their own certificate.
+    for process in cluster.list_processes("coordinator").values():
+        for text in client_key_texts:
+            request = encode_field(2, encode_field(1, key)) + encode_field(4150, text.encode())
+            with connect_to(process["rpc_address"], credentials) as connection:
+                reply = call_method(connection, 1, update_keys_method_id, request)
+            assert "a node's certificate cannot create an API key" in reply
+    assert list_key_ids(cluster) == key_ids
 
 
 def test_lost_admin_key_is_replaced_through_the_rpc_port(secured_cluster):

@@ -8,7 +8,6 @@ import re
 import shutil
 import signal
 import socket
-import struct
 import time
 
 import pytest
@@ -29,6 +28,7 @@ from harness.releases import (
     PREVIOUS_VERSION,
     get_previous_binary,
 )
+from harness.rpc import call_method
 from harness.single_shard import list_entries, save_merged_part
 from harness.upgrades import (
     finalize_upgrade,
@@ -42,7 +42,6 @@ from harness.upgrades import (
     wait_for_registration,
 )
 from harness.waiting import TIMEOUT_SECONDS, wait_until
-from harness.workload import compute_checksum
 
 
 @pytest.fixture
@@ -222,16 +221,6 @@ def test_old_release_answers_an_unknown_message_with_an_error(new_cluster):
             assert "message version 4 is not supported" in call_method(connection, 4, 100)
             assert "does not serve method 600" in call_method(connection, 3, 600)
     new_cluster.wait_until_healthy()
-
-
-def call_method(connection, message_version, method_id):
-    """Send an empty request, and return the payload of the reply. See docs/formats/messages.md."""
-    fields = (b"WBRC", message_version, 1, method_id, 1, compute_checksum(b""))
-    header = struct.pack("<4sHBxH6xQ8xQ4x", *fields)
-    connection.sendall(header + struct.pack("<Q", compute_checksum(header))[:4])
-    with connection.makefile("rb") as reader:
-        [payload_size] = struct.unpack("<40xI4x", reader.read(48))
-        return reader.read(payload_size).decode()
 
 
 def test_two_etcd_members_resume_after_a_finalize_beside_older_launchers(new_cluster):

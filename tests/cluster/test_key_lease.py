@@ -3,6 +3,7 @@
 import time
 
 from harness.api import build_timeline_path, retry_request
+from harness.commands import run_waybill
 from harness.waiting import wait_until
 
 LEASE_SECONDS = 10
@@ -38,6 +39,25 @@ def test_isolated_node_refuses_its_metrics_to_a_revoked_key(isolated_cluster):
         path = build_timeline_path("a")
         wait_until(lambda: b"revoked" in api.send_request("GET", path).body, "a refusal of reads")
         assert api.send_request("GET", "/metrics").status_code != 200
+
+
+def test_revoked_key_ends_in_a_partition_of_most_nodes(isolated_cluster):
+    cluster = isolated_cluster
+    cluster.create_key("admin")
+    key = cluster.create_key("read")
+    nodes = list(cluster.list_processes("node"))
+    apis = [cluster.get_api(name).copy_with_key(key["key"]) for name in nodes]
+
+    def list_status_codes():
+        return {api.send_request("GET", "/metrics").status_code for api in apis}
+
+    wait_until(lambda: list_status_codes() == {200}, "the new key")
+    processes = cluster.list_processes("coordinator")
+    addresses = ",".join(process["rpc_address"] for process in processes.values())
+    with cluster.network.partition_two_way(nodes, processes):
+        command = "keys", "revoke", key["id"], "--coordinators", addresses
+        assert "not confirmed" in run_waybill(*command, expected_exit_code=1).stderr
+        assert list_status_codes() == {401}
 
 
 def test_most_nodes_accept_keys_without_a_coordinator(isolated_cluster):

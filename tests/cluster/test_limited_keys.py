@@ -335,3 +335,27 @@ def test_ten_thousand_keys_outlive_a_restart_and_a_recovery(new_cluster):
         for name, key in random.Random(0).sample(list(zip(names, keys, strict=True)), 200):
             [event] = api.copy_with_key(key).export_events()
             assert event["customer_id"] == name
+
+
+def test_page_size_does_not_depend_on_hidden_fields(new_cluster):
+    new_cluster.bring_up("--shards", 1)
+    new_cluster.create_key("admin")
+    admin_api = new_cluster.get_api()
+    # The ties differ only in the hidden field.
+    admin_api.save_events([make_event("S0", 0, secret=str(index) * 900_000) for index in range(8)])
+    shipment_ids = [f"T{index}" for index in range(80)]
+    for shipment_id in shipment_ids:
+        admin_api.save_events([make_event(shipment_id, 1, secret="x" * 900_000)])
+    api = admin_api.copy_with_key(create_key(new_cluster, fields=["status"]).parse_json()["key"])
+
+    def count_page_events(path, body, **parameters):
+        pages, _ = read_pages(api, path, parameters | {"consistency": "strong"}, body)
+        return [page.count(b'"shipment_id"') for _, page in pages]
+
+    assert count_page_events("/v1/query", {}) == [88]
+    assert count_page_events("/v1/query", {"source": "latest"}) == [81]
+    assert count_page_events("/v1/shipments/latest", {"shipment_ids": shipment_ids}) == [80]
+    for order in "asc", "desc":
+        timeline_path, query = build_timeline_path("S0"), {"where": {"shipment_id": "S0"}}
+        assert count_page_events(timeline_path, None, limit=6, order=order) == [6, 2]
+        assert count_page_events("/v1/query", query, limit=6, order=order) == [6, 2]

@@ -11,10 +11,12 @@
 #include "cli/coordinator_call.h"
 #include "cli/key_file.h"
 #include "cli/local/local_cluster.h"
+#include "coordinator_client/reconnecting_call.h"
 #include "event/utf8.h"
 #include "gateway/auth/key_limit.h"
 #include "gateway/auth/key_text.h"
 #include "gateway/json/key_json.h"
+#include "runtime/task_group.h"
 
 namespace waybill {
 namespace {
@@ -58,6 +60,35 @@ Task<StatusOr<Json>> SendOverHttp(Runtime& runtime, const ConnectionOptions& con
   co_return co_await FetchJson(*client, std::move(request));
 }
 
+Task<> SendRevocationsToNode(Clock& clock, RpcClient& rpc, const proto::Process& node,
+                             const proto::RevokedKeysResponse& revocations) {
+  // The node stays unconfirmed either way, until a coordinator hears from it.
+  std::ignore = co_await CallWithReconnect(clock, rpc, kAddRevocationsMethod, node, revocations,
+                                           kKeyPropagationTimeout);
+}
+
+// Nodes that are cut off from the coordinators together have no other way to learn a revocation.
+Task<Status> SendRevocations(Runtime& runtime,
+                             const std::vector<std::string>& coordinator_addresses,
+                             const proto::UpdateKeysResponse& reply) {
+  RpcClient rpc(runtime);
+  CoordinatorClient coordinators(runtime, rpc, coordinator_addresses);
+  CO_ASSIGN_OR_RETURN(const auto status, co_await coordinators.Call(kClusterStatusMethod, {}));
+  proto::RevokedKeysResponse revocations;
+  revocations.set_cluster_id(status.topology().cluster_id());
+  revocations.set_version(reply.keys().version());
+  *revocations.mutable_revoked_ids() = reply.keys().revoked_ids();
+  TaskGroup calls;
+  for (const proto::Process& process : status.topology().processes()) {
+    if (!process.rpc_address().empty() &&
+        std::ranges::count(reply.unconfirmed_node_names(), process.name()) > 0) {
+      calls.Spawn(SendRevocationsToNode(runtime.clock, rpc, process, revocations));
+    }
+  }
+  co_await calls.WaitForAll();
+  co_return OkStatus();
+}
+
 // Chooses between a node's HTTP port and the coordinators' RPC port.
 class KeyClient {
  public:
@@ -87,6 +118,10 @@ class KeyClient {
       return RunTask(SendOverHttp, connection_, request.change(), results);
     ASSIGN_OR_RETURN(const auto response,
                      CallCoordinators(coordinators_, kUpdateKeysMethod, request));
+    if (request.change().has_revoked_id() && !response.unconfirmed_node_names().empty()) {
+      ASSIGN_OR_RETURN(const auto tls, LoadAdminTls(coordinators_.tls_directory));
+      RunTaskWithTls(tls, SendRevocations, coordinators_.addresses, response).IgnoreError();
+    }
     return RenderKeyResponse(request, response);
   }
 
@@ -238,7 +273,8 @@ Status RunKeysRevoke(const KeysOptions& options, OutputFormat format) {
                 "these nodes have not confirmed the revocation of key {}: {}", FormatKeyId(id),
                 GetArray(reply, "unconfirmed_nodes").dump()),
       "It is recorded, but they may still accept the key. Stop or reconnect those that are "
-      "running, and repeat the command to check.");
+      "running, and repeat the command to check. With --coordinators, it also sends the revocation "
+      "to each node that it can reach.");
 }
 
 }  // namespace waybill

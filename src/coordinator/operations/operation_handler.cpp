@@ -1,6 +1,7 @@
 #include "coordinator/operations/operation_handler.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <openssl/sha.h>
 
 #include "common/log.h"
 #include "coordinator/operations/admission.h"
@@ -45,6 +46,21 @@ bool NeedsWitness(const proto::UpdateSettingsRequest& request) {
 bool NeedsWitness(const proto::AddUsedOffsetsRequest&) { return false; }
 // The RetentionDriver waits for a majority of the nodes.
 bool NeedsWitness(const proto::UpdateRetentionRequest&) { return false; }
+
+// A node stores only the digests of the keys, so its files do not suffice to add one. The code is
+// one that the gateways of earlier releases pass on to their clients.
+Status CheckMayAddKey(const proto::UpdateKeysRequest& request, const proto::KeySet& keys) {
+  if (!request.needs_admin_key()) return OkStatus();
+  const std::string& text = request.client_key_text();
+  std::string digest(kKeyDigestSize, '\0');
+  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(),
+         reinterpret_cast<unsigned char*>(digest.data()));
+  const auto key = FindKey(keys, digest);
+  if (key != nullptr && key->role() == proto::KEY_ROLE_ADMIN) return OkStatus();
+  return absl::InvalidArgumentError(
+      "a node's certificate cannot create an API key; use an administrator's certificate with "
+      "--coordinators, or a valid admin key with a node of release 4.1 or later");
+}
 
 }  // namespace
 
@@ -105,7 +121,12 @@ void OperationHandler::AddMethods(RpcServer& server) {
   add_method(kCancelOperationMethod, &OperationHandler::CancelOperation);
   add_method(kUpdateSettingsMethod, &OperationHandler::UpdateSettings);
   add_method(kFinalizeUpgradeMethod, &OperationHandler::FinalizeUpgrade);
-  add_method(kUpdateKeysMethod, &OperationHandler::UpdateKeys);
+  // A forwarded request has the forwarder's rights, and only the appender knows the current keys.
+  server.AddMethod(
+      kUpdateKeysMethod, [this](proto::UpdateKeysRequest request, const RpcServer::Caller& caller) {
+        if (!caller.HasAdminRights()) request.set_needs_admin_key(true);
+        return HandleRequest(kUpdateKeysMethod, &OperationHandler::UpdateKeys, std::move(request));
+      });
   add_method(kAddUsedOffsetsMethod, &OperationHandler::AddUsedOffsets);
   add_method(kUpdateRetentionMethod, &OperationHandler::UpdateRetention);
   add_method(kSubmitOperationMethod, &OperationHandler::SubmitOperation);
@@ -174,6 +195,7 @@ Task<StatusOr<proto::UpdateKeysResponse>> OperationHandler::UpdateKeys(
     proto::TopologyCommand command;
     *command.mutable_key_change() = request.change();
     if (request.change().has_added()) {
+      CO_RETURN_IF_ERROR(CheckMayAddKey(request, state_.GetTopology()->GetMessage().api_keys()));
       command.mutable_key_change()->mutable_added()->set_creation_time_us(clock.GetWallTimeUs());
     }
     CO_RETURN_IF_ERROR((co_await topology_changer_.SubmitCommand(std::move(command))).status());

@@ -36,14 +36,6 @@ bool IsSameOrigin(std::string_view origin, std::string_view host) {
   return scheme_size != std::string_view::npos && iequals(origin.substr(scheme_size + 3), host);
 }
 
-// Returns nothing unless authorization has the scheme Bearer.
-std::string_view GetBearerToken(std::string_view authorization) {
-  constexpr std::string_view kScheme = "Bearer ";
-  if (!iequals(authorization.substr(0, kScheme.size()), kScheme)) return {};
-  return authorization.substr(
-      std::min(authorization.find_first_not_of(' ', kScheme.size()), authorization.size()));
-}
-
 ServerResponse MakeChallenge(std::string_view message) {
   ServerResponse response = MakeErrorResponse(401, message);
   response.extra_headers = "WWW-Authenticate: Bearer realm=\"waybill\"\r\n";
@@ -51,6 +43,13 @@ ServerResponse MakeChallenge(std::string_view message) {
 }
 
 }  // namespace
+
+std::string_view GetBearerToken(std::string_view authorization) {
+  constexpr std::string_view kScheme = "Bearer ";
+  if (!iequals(authorization.substr(0, kScheme.size()), kScheme)) return {};
+  return authorization.substr(
+      std::min(authorization.find_first_not_of(' ', kScheme.size()), authorization.size()));
+}
 
 std::shared_ptr<const proto::ApiKey> FindRequestKey(const ServerRequest& request,
                                                     const Topology* topology) {

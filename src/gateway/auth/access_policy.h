@@ -48,6 +48,9 @@ class AccessPolicy {
   std::function<Status()> check_revocations_;
 };
 
+// Returns nothing unless authorization has the scheme Bearer.
+std::string_view GetBearerToken(std::string_view authorization);
+
 // Null unless topology has the key that request presents.
 std::shared_ptr<const proto::ApiKey> FindRequestKey(const ServerRequest& request,
                                                     const Topology* topology);

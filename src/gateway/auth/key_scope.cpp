@@ -6,12 +6,9 @@
 
 #include <algorithm>
 
-#include "event/event_parser.h"
 #include "event/event_renderer.h"
 #include "event/json_text.h"
 #include "manifest/api_keys.h"
-#include "query/field_path.h"
-#include "query/json_cell.h"
 
 namespace waybill {
 namespace {
@@ -49,70 +46,31 @@ bool ApplyCipher(Direction direction, std::string_view secret, std::string_view 
          (!is_sealing || EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_GCM_GET_TAG, kTagSize, tag) == 1);
 }
 
-std::string QuoteName(std::string_view name) {
-  std::string quoted_name;
-  AppendJsonString(name, quoted_name);
-  return quoted_name;
-}
-
 }  // namespace
 
 KeyScope::KeyScope(std::shared_ptr<const proto::ApiKey> key) {
   if (key == nullptr || key->role() != proto::KEY_ROLE_LIMITED_READ) return;
   key_ = std::move(key);
-  if (HasAllFields()) return;
-  field_names_ = {"shipment_id", "event_time"};
-  for (const std::string& name : key_->limit().fields()) {
-    field_names_.push_back(NormalizeFieldName(GetJsonContents(QuoteName(name))));
-  }
-  for (size_t index = 0; index < kStringFieldNames.size(); ++index) {
-    if (IsFieldVisible(QuoteName(kStringFieldNames[index])))
-      presence_mask_ |= GetStringFieldBit(index);
-  }
-  for (size_t index = 0; index < kNumberFieldNames.size(); ++index) {
-    if (IsFieldVisible(QuoteName(kNumberFieldNames[index])))
-      presence_mask_ |= GetNumberFieldBit(index);
-  }
+  projection_ = FieldProjection::Create(GetVisibleFields());
+}
+
+const FieldProjection::FieldNames& KeyScope::GetVisibleFields() const {
+  return (IsLimited() ? key_->limit() : proto::KeyLimit::default_instance()).fields();
 }
 
 void KeyScope::RestrictRead(proto::ReadOptions& options) const {
   if (IsLimited()) options.set_key_conditions(key_->limit().conditions());
 }
 
-// One rule serves the names in a query and the keys of an event, so whatever a visible name can
-// select is visible too. A name with a leading dot can select the empty key. A known field has no
-// members, so a longer name is that of another field.
-bool KeyScope::IsFieldVisible(std::string_view quoted_name) const {
-  const std::string name = NormalizeFieldName(GetJsonContents(quoted_name));
-  const bool is_path = name.find_first_of(".[") != std::string::npos;
-  return !name.starts_with('.') && std::ranges::any_of(field_names_, [&](const std::string& field) {
-    return StartsWithKey(name, field) && (!is_path || FindEventField(field) == kExtraFieldIndex);
-  });
-}
-
 Status KeyScope::CheckFieldName(std::string_view name) const {
-  if (HasAllFields() || IsFieldVisible(QuoteName(name))) return OkStatus();
+  if (!projection_ || projection_->IsNameVisible(name)) return OkStatus();
   return MakeError(StatusCode::kPermissionDenied,
                    "this API key cannot read the field {}; it has shipment_id, event_time, {}",
                    QuoteText(name), fmt::join(key_->limit().fields(), ", "));
 }
 
 RowView KeyScope::ProjectRow(RowView row, std::string& buffer) const {
-  if (HasAllFields()) return row;
-  RowFields fields = row.DecodeFields();
-  std::string members;
-  for (std::string_view rest = fields.extra_fields; !rest.empty();) {
-    const std::string_view name = ConsumeJsonToken(rest);
-    const std::string_view value = ConsumeJsonToken(rest);
-    if (!IsFieldVisible(name)) continue;
-    fmt::format_to(std::back_inserter(members), "{}{}:{}", members.empty() ? "" : ",", name, value);
-  }
-  fields.extra_fields = members;
-  fields.presence_mask =
-      (fields.presence_mask & presence_mask_) | (members.empty() ? 0 : kExtraFieldsBit);
-  buffer.clear();
-  AppendRow(fields, buffer);
-  return RowView(buffer.data());
+  return projection_ ? projection_->ProjectRow(row, buffer) : row;
 }
 
 void KeyScope::AppendEvent(RowView row, std::string& json) const {

@@ -9,6 +9,7 @@
 #include "gateway/parameters.h"
 #include "proto/api_keys.pb.h"
 #include "proto/node.pb.h"
+#include "query/field_projection.h"
 
 namespace waybill {
 
@@ -24,6 +25,8 @@ class KeyScope {
   bool IsLimited() const { return key_ != nullptr; }
   // Makes the replicas skip the other events.
   void RestrictRead(proto::ReadOptions& options) const;
+  // For the visible_fields of a request. Empty if every field is visible.
+  const FieldProjection::FieldNames& GetVisibleFields() const;
   // Fails with kPermissionDenied unless name, in a query, can select only visible fields.
   Status CheckFieldName(std::string_view name) const;
 
@@ -41,13 +44,8 @@ class KeyScope {
   Status RedactError(Status error) const;
 
  private:
-  bool HasAllFields() const { return key_ == nullptr || key_->limit().fields().empty(); }
-  bool IsFieldVisible(std::string_view quoted_name) const;
-
-  std::shared_ptr<const proto::ApiKey> key_;  // Null unless it is limited.
-  // Normalized contents of JSON strings. Empty if HasAllFields.
-  std::vector<std::string> field_names_;
-  uint16_t presence_mask_ = 0;  // Of the visible known fields.
+  std::shared_ptr<const proto::ApiKey> key_;           // Null unless it is limited.
+  std::shared_ptr<const FieldProjection> projection_;  // Null if every field is visible.
 };
 
 }  // namespace waybill

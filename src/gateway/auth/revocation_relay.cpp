@@ -40,6 +40,8 @@ void RevocationRelay::AdoptRevocations(proto::RevokedKeysResponse revocations) {
 
 void RevocationRelay::Start(RpcServer& server, std::function<bool()> awaits_first_answer) {
   server.AddMethod(kRevokedKeysMethod, std::bind_front(&RevocationRelay::HandleRequest, this));
+  server.AddMethod(kAddRevocationsMethod,
+                   std::bind_front(&RevocationRelay::HandleRevocations, this));
   tasks_.Spawn(RunPolls(std::move(awaits_first_answer)));
 }
 
@@ -74,6 +76,24 @@ Task<StatusOr<proto::RevokedKeysResponse>> RevocationRelay::HandleRequest(
   co_return response;
 }
 
+Task<StatusOr<proto::AddRevocationsResponse>> RevocationRelay::HandleRevocations(
+    proto::RevokedKeysResponse revocations) {
+  if (AddRevocations(std::move(revocations))) co_return proto::AddRevocationsResponse();
+  co_return absl::FailedPreconditionError("the node does not know the revocations' cluster");
+}
+
+bool RevocationRelay::AddRevocations(proto::RevokedKeysResponse revocations) {
+  const Topology* const topology = router_.GetLastKnownTopology();
+  // Before the registration, the RPC layer does not check the cluster.
+  if (topology == nullptr || revocations.cluster_id() != topology->GetClusterId()) return false;
+  if (revocations.version() >
+      std::max(topology->GetMessage().api_keys().version(), relayed_.version())) {
+    AdoptRevocations(std::move(revocations));
+    store_revocations_(relayed_);
+  }
+  return true;
+}
+
 Task<> RevocationRelay::RunPolls(std::function<bool()> awaits_first_answer) {
   // Nodes that lose their coordinator together must not all call the same voters.
   for (size_t next_index = runtime_.random();;) {
@@ -86,23 +106,16 @@ Task<> RevocationRelay::RunPolls(std::function<bool()> awaits_first_answer) {
         voter_ids.size(), std::max(kMinCallsPerPoll, voter_ids.size() / kMaxPollsPerCycle + 1));
     for (size_t count = 0; count < call_count; ++count) {
       const NodeId node_id = voter_ids[next_index++ % voter_ids.size()];
-      tasks_.Spawn(PollNode(topology->GetClusterId(), *topology->FindProcess(node_id)));
+      tasks_.Spawn(PollNode(*topology->FindProcess(node_id)));
     }
   }
 }
 
-Task<> RevocationRelay::PollNode(ClusterId cluster_id, proto::Process node) {
+Task<> RevocationRelay::PollNode(proto::Process node) {
   const TimePoint send_time = runtime_.clock.GetTime();
   // Without known_version, only a node that knows no key answers without its cluster_id.
   auto response = co_await router_.CallNode(kRevokedKeysMethod, node, {}, kCallTimeout);
-  // Before the registration, the RPC layer does not check the cluster.
-  if (!response.ok() || response->cluster_id() != cluster_id) co_return;
-  const LogIndex key_set_version =
-      router_.GetLastKnownTopology()->GetMessage().api_keys().version();
-  if (response->version() > std::max(key_set_version, relayed_.version())) {
-    AdoptRevocations(*std::move(response));
-    store_revocations_(relayed_);
-  }
+  if (!response.ok() || !AddRevocations(*std::move(response))) co_return;
   lease_.RecordAnswer(node.id(), send_time);
 }
 

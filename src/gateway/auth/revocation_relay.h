@@ -37,8 +37,13 @@ class RevocationRelay {
 
  private:
   Task<StatusOr<proto::RevokedKeysResponse>> HandleRequest(proto::RevokedKeysRequest request) const;
+  // From a command that reaches both this node and the coordinators.
+  Task<StatusOr<proto::AddRevocationsResponse>> HandleRevocations(
+      proto::RevokedKeysResponse revocations);
+  // Returns false if revocations are not those of this node's cluster.
+  bool AddRevocations(proto::RevokedKeysResponse revocations);
   Task<> RunPolls(std::function<bool()> awaits_first_answer);
-  Task<> PollNode(ClusterId cluster_id, proto::Process node);
+  Task<> PollNode(proto::Process node);
 
   Runtime& runtime_;
   Router& router_;

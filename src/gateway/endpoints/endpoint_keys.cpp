@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "gateway/auth/access_policy.h"
 #include "gateway/auth/key_limit.h"
 #include "gateway/auth/key_text.h"
 #include "gateway/json/key_json.h"
@@ -69,6 +70,7 @@ EndpointResult CreateKey(EndpointCall& call) {
   CO_RETURN_IF_ERROR(CheckApiKey(key));
   proto::UpdateKeysRequest request;
   *request.mutable_change()->mutable_added() = std::move(key);
+  request.mutable_client_key_text()->assign(GetBearerToken(call.request.authorization));
   co_return co_await SendKeyRequest(call, std::move(request), std::move(key_text));
 }
 

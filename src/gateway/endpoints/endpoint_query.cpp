@@ -63,6 +63,7 @@ StatusOr<proto::ScanRequest> MakeScanRequest(const EndpointCall& call, const Que
   ASSIGN_OR_RETURN(const auto limit, parameters.GetInteger("limit", 1, kMaxPageRowCount));
   request.set_max_row_count(limit.value_or(kDefaultPageRowCount));
   request.set_max_byte_count(kMaxPageBytes);
+  *request.mutable_visible_fields() = call.scope.GetVisibleFields();
   if (const std::string* const cursor = parameters.FindValue("cursor")) {
     std::string_view position = *cursor;
     ASSIGN_OR_RETURN(const LogIndex version,

@@ -23,6 +23,7 @@ Status LoadTimelineRequest(const EndpointCall& call, proto::TimelineRequest& req
   RETURN_IF_ERROR(LoadReadOptions(call, *request.mutable_options()));
   ASSIGN_OR_RETURN(const bool is_descending, call.parameters.GetChoice("order", {"asc", "desc"}));
   request.set_is_descending(is_descending);
+  *request.mutable_visible_fields() = call.scope.GetVisibleFields();
   ASSIGN_OR_RETURN(const auto limit, call.parameters.GetInteger("limit", 1, kMaxTimelineLimit));
   request.set_limit(limit.value_or(kDefaultTimelineLimit));
   if (const std::string* const cursor = call.parameters.FindValue("cursor")) {
@@ -46,8 +47,9 @@ CursorTies SummarizeLastTies(const proto::TimelineRequest& request,
     ties = FromProto(request.returned_ties());
     if (ties.count == 0) return {};
   }
-  for (const RowView row : rows) {
-    if (row.GetTime() == time_us) ties.AddRow(row, page.max_tie_order_version());
+  for (size_t index = 0; index < rows.size(); ++index) {
+    if (rows[index].GetTime() != time_us) continue;
+    ties.AddTie(GetTieBreaker(page.tie_breakers(), rows, index), page.max_tie_order_version());
   }
   return ties;
 }
@@ -71,7 +73,8 @@ StatusOr<ServerResponse> RenderTimeline(const EndpointCall& call,
     const proto::LogPosition read_position = GetReadPosition(page);
     std::string cursor = fmt::format(
         "{}{}{}",
-        FormatTimelineCursor(rows.back(), page.last_order_version(), request.is_descending()),
+        FormatTimelineCursor(rows.back(), page.last_order_version(), request.is_descending(),
+                             GetTieBreaker(page.tie_breakers(), rows, rows.size() - 1)),
         should_count_ties ? FormatCursorTies(SummarizeLastTies(request, page, rows)) : "",
         MakeCursorSuffix(call, read_position.index()));
     EmbedHistoryId(read_position.history_id(), cursor);
@@ -122,6 +125,7 @@ EndpointResult ReadLatestEvents(EndpointCall& call) {
       ReadShipmentIds(call, [&](std::string_view id) { shipments.emplace(id, std::nullopt); }));
   proto::LatestRequest request;
   CO_RETURN_IF_ERROR(LoadReadOptions(call, *request.mutable_options()));
+  *request.mutable_visible_fields() = call.scope.GetVisibleFields();
   if (!request.options().has_time_range()) {
     CO_RETURN_IF_ERROR(co_await call.router.SetDefaultLatestRange(request));
   }
