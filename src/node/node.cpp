@@ -325,6 +325,10 @@ class Node::Implementation {
                                  options_.data_directory, node_id_, incarnation_, guard});
     queries_.SetLookupObserver(
         [this](Duration latency) { context_->transfers->GetPacer().RecordLookup(latency); });
+    router_.GetChangeReader().SetRecentWriteCheck([this] {
+      return router_.GetWriteRouter().HasRecentWrites() ||
+             context_->transfers->GetPacer().HasRecentSyncs();
+    });
     if (options_.max_busy_query_call_count == 0) {
       queries_.SetQueryThreadCount(options_.query_thread_count);
     }

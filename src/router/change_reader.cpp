@@ -22,6 +22,11 @@ constexpr size_t kMaxKeptBytes = 2 * kMaxPageBytes;
 static_assert(7 * kMaxKeptBytes <= kMaxBatchSize);
 // The rows, and their usual JSON.
 constexpr size_t kMemoryPerRowByte = 3;
+// Estimates of the CPU time on this node and on the replicas (journal/change-feed.md).
+constexpr Duration kCpuTimePerPage = 200us;
+constexpr Duration kCpuTimePerShard = 100us;
+constexpr Duration kCpuTimePerRow = 1us;
+constexpr Duration kCpuTimePerByte = 2ns;
 constexpr ReadPolicy kFeedPolicy{
     .call_timeout = kExportPageTimeout, .should_hedge = false, .stall_delay = 1s};
 
@@ -205,6 +210,30 @@ Task<StatusOr<FeedPage>> ChangeReader::ReadPage(FeedCursor& cursor, uint32_t max
   } while (IsMisrouted(page.status()) || (page.ok() && page->row_count == 0 && page->has_more &&
                                           page->invalidation_reason.empty()));
   cursor.JoinEqualPositions();
+  co_return page;
+}
+
+Task<StatusOr<FeedPage>> ChangeReader::ReadPacedPage(FeedCursor& cursor, uint32_t max_row_count,
+                                                     bool is_strong, TimePoint deadline,
+                                                     TimePoint& start_time) {
+  const TimePoint arrival_time = clock_.GetTime();
+  if (!co_await pacer_.WaitForStart(deadline)) {
+    co_return MakeRefusal(ErrorReason::kOverloaded,
+                          "this node is short of CPU time, and its feed yields to writes: "
+                          "wait_ms={} event_loop_delay_us={}",
+                          (clock_.GetTime() - arrival_time) / 1ms,
+                          clock_.GetSchedulingDelay() / 1us);
+  }
+  start_time = clock_.GetTime();
+  CO_RETURN_IF_ERROR(CheckTopology(topology_));
+  // It precedes the read, so that the other waiting consumers do not start together with this one.
+  pacer_.AddCpuTime(kCpuTimePerPage + kCpuTimePerShard * std::ssize(PartitionHashRange(
+                                                             *topology_, cursor.GetHashRange())));
+  StatusOr<FeedPage> page = co_await ReadPage(cursor, max_row_count, is_strong);
+  if (page.ok()) {
+    pacer_.AddCpuTime(kCpuTimePerRow * int64_t(page->row_count) +
+                      kCpuTimePerByte * int64_t(page->byte_count));
+  }
   co_return page;
 }
 

@@ -8,6 +8,7 @@
 #include "common/budget.h"
 #include "proto/changes.pb.h"
 #include "router/replica_reader.h"
+#include "runtime/background_pacer.h"
 
 namespace waybill {
 
@@ -46,6 +47,15 @@ class ChangeReader {
   // other shards. With a max_row_count of 0, it moves cursor past every change.
   Task<StatusOr<FeedPage>> ReadPage(FeedCursor& cursor, uint32_t max_row_count, bool is_strong);
 
+  // As ReadPage, but first waits for the pauses by which this node's consumers yield to commits.
+  // Sets start_time to the end of that wait, and fails with kOverloaded if it lasts until deadline.
+  Task<StatusOr<FeedPage>> ReadPacedPage(FeedCursor& cursor, uint32_t max_row_count, bool is_strong,
+                                         TimePoint deadline, TimePoint& start_time);
+  // Until it is set, ReadPacedPage never waits.
+  void SetRecentWriteCheck(std::function<bool()> has_recent_writes) {
+    has_recent_writes_ = std::move(has_recent_writes);
+  }
+
   // Returns the kReorder rows that give the stored copies of the events in rows their elements of
   // order_versions, where those are lower.
   Task<StatusOr<std::string>> MakeReorderRows(std::string_view rows,
@@ -59,9 +69,15 @@ class ChangeReader {
   static constexpr size_t kMemoryBytes = 96 * kMiB;
   static constexpr size_t kSmallPageBytes = kMiB;
 
+  // A mirror should not fall behind, so the feed yields later and less than an index does.
+  static constexpr BackgroundPacerOptions kPacerOptions{
+      .target_delay = 400us, .max_pause_ratio = 63, .max_pause = 200ms};
+
   Clock& clock_;
   const SharedTopology& topology_;
   ReplicaReader& reader_;
+  std::function<bool()> has_recent_writes_ = [] { return false; };
+  BackgroundPacer pacer_{clock_, kPacerOptions, [this] { return has_recent_writes_(); }};
   Budget read_budget_{kMaxReadCount};
   Budget memory_budget_{kMemoryBytes, kSmallPageBytes, (kMaxReadCount * kSmallPageBytes)};
 };

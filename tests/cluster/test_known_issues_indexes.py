@@ -3,39 +3,10 @@
 import json
 
 from harness.commands import run_tool
-from harness.events import make_batch, make_event
 from harness.failing_io import FailingIo
 from harness.known_issues import expect_known_issue, mark_known_issue
-from harness.memory import read_memory_mib
 from harness.rack_restart import GENERATOR_PATH
-from harness.single_shard import NODE_NAMES, merge_insert_parts
-
-EVENT_COUNT = 600_000
-BATCH_SIZE = 10_000
-MAX_MEMORY_MIB = 1024
-
-
-@mark_known_issue("the builds of all indexes run at once, each with an unreserved buffer")
-def test_concurrent_index_builds_have_bounded_memory(new_cluster):
-    cluster, field_names = new_cluster, [f"f{index}" for index in range(16)]
-    cluster.bring_up("--shards", 1)
-    api = cluster.get_api()
-
-    def make_wide_event(index):
-        fields = dict.fromkeys(field_names, tuple(range(4 * index, 4 * index + 4)))
-        return make_event(f"S{index}", index / 1000, **fields)
-
-    for first_index in range(0, EVENT_COUNT, BATCH_SIZE):
-        api.save_events([make_wide_event(first_index + offset) for offset in range(BATCH_SIZE)])
-    merge_insert_parts(cluster, lambda: make_batch(1))
-    pids = [cluster.get_pids()[name] for name in NODE_NAMES]
-    assert max(read_memory_mib(pid, "VmHWM") for pid in pids) < MAX_MEMORY_MIB
-    for name in field_names:
-        cluster.run_command("index", "add", name)
-    for name in field_names:
-        cluster.run_command("index", "add", name, "--wait")
-    with expect_known_issue():
-        assert max(read_memory_mib(pid, "VmHWM") for pid in pids) < MAX_MEMORY_MIB
+from harness.single_shard import NODE_NAMES
 
 
 @mark_known_issue("a query that waits for a read of an index does not turn to another replica")

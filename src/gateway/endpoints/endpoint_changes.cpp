@@ -23,6 +23,9 @@ constexpr uint32_t kMaxWaitMilliseconds = 30'000;
 constexpr Backoff kPollBackoff(10ms, 100ms);
 // An empty page covers every write that was acknowledged this long before the reply.
 constexpr Duration kMaxEmptyPageAge = 900ms;
+// How long beyond wait_ms a request waits while the feed yields to writes. The Python client allows
+// 5 s.
+constexpr Duration kMaxPacingDelay = 3s;
 constexpr int kMaxSlowReadCount = 3;
 constexpr size_t kMaxInlineRenderBytes = 64 * kKiB;
 // The source has checked "to" against its own clock.
@@ -64,12 +67,13 @@ Task<StatusOr<FeedPage>> WaitForChanges(EndpointCall& call, FeedCursor& cursor, 
                                         TimePoint deadline) {
   Clock& clock = call.runtime.clock;
   Backoff backoff = kPollBackoff;
+  const TimePoint pacing_deadline = std::max(deadline, clock.GetTime()) + kMaxPacingDelay;
   // The first read is never strong, so a consumer that finds changes costs no coordinator anything.
   bool is_last = false;
   for (int slow_read_count = 0; slow_read_count < kMaxSlowReadCount;) {
-    const TimePoint start_time = clock.GetTime();
-    StatusOr<FeedPage> page =
-        co_await call.router.GetChangeReader().ReadPage(cursor, limit, /*is_strong=*/is_last);
+    TimePoint start_time;
+    StatusOr<FeedPage> page = co_await call.router.GetChangeReader().ReadPacedPage(
+        cursor, limit, /*is_strong=*/is_last, pacing_deadline, start_time);
     if (!page.ok() || page->row_count > 0 || !page->invalidation_reason.empty() ||
         (is_last && clock.GetTime() - start_time <= kMaxEmptyPageAge)) {
       co_return page;

@@ -1,5 +1,7 @@
 #include "replica/index/index_updater.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -22,31 +24,42 @@ constexpr int kPollsPerDelay = 8;
 constexpr int kStartsPerDelay = 256;
 constexpr int kDelaysPerCleanup = 4;
 constexpr int kDelaysPerRetry = 40;
-
-// A max_transfer_rate below the default floor is meant for copies. The charge shrinks with it, so
-// that one step of a build does not delay them for seconds.
-Task<> PaceBuild(NodeContext& context, uint64_t cost) {
-  const uint64_t default_min_rate = Settings().min_transfer_bytes_per_second;
-  const uint64_t max_rate =
-      FromProto(context.topology->GetMessage().settings()).max_transfer_bytes_per_second;
-  return context.transfers->GetPacer().WaitForBytes(cost * std::min(max_rate, default_min_rate) /
-                                                    default_min_rate);
-}
+// The cost, as in PostingSource, that takes about 1 ms of CPU time.
+constexpr uint64_t kCostPerMillisecond = 256 * kKiB;
+// The event loop of a machine with half of its CPU time idle is about as late as target_delay.
+constexpr BackgroundPacerOptions kCpuPacerOptions{
+    .target_delay = 250us, .max_pause_ratio = 127, .max_pause = 1s};
 
 }  // namespace
 
-IndexUpdater::IndexUpdater(NodeContext& context, const std::string& name,
-                           std::shared_ptr<const IndexKind> kind, IndexSchedule schedule,
-                           ReadErrorHandler report_read_error)
+IndexBuildResources::IndexBuildResources(NodeContext& context)
+    : cpu_pacer(context.runtime.clock, kCpuPacerOptions,
+                [&context] { return context.transfers->GetPacer().HasRecentSyncs(); }) {}
+
+IndexUpdater::IndexUpdater(NodeContext& context, IndexBuildResources& resources,
+                           const std::string& name, std::shared_ptr<const IndexKind> kind,
+                           IndexSchedule schedule, ReadErrorHandler report_read_error)
     : context_(context),
+      resources_(resources),
       schedule_(schedule),
       report_read_error_(std::move(report_read_error)),
       index_(IndexFiles(context.runtime, std::bind_front(&IndexUpdater::CheckGrowthFits, this),
                         context.directory_guard,
                         JoinPath(JoinPath(context.data_directory, kIndexesDirectoryName), name),
-                        std::move(kind),
-                        [&context](uint64_t cost) { return PaceBuild(context, cost); })) {
+                        std::move(kind), std::bind_front(&IndexUpdater::PaceBuild, this))) {
   tasks_.Spawn(RunSpaceChecks());
+}
+
+// The transfers' pacer protects the disk. A max_transfer_rate below its default floor is meant for
+// copies. The charge shrinks with it, so that one step of a build does not delay them for seconds.
+Task<> IndexUpdater::PaceBuild(uint64_t cost) {
+  resources_.cpu_pacer.AddCpuTime(Duration(1ms) * int64_t(cost) / int64_t{kCostPerMillisecond});
+  const uint64_t default_min_rate = Settings().min_transfer_bytes_per_second;
+  const uint64_t max_rate =
+      FromProto(context_.topology->GetMessage().settings()).max_transfer_bytes_per_second;
+  co_await context_.transfers->GetPacer().WaitForBytes(cost * std::min(max_rate, default_min_rate) /
+                                                       default_min_rate);
+  co_await resources_.cpu_pacer.WaitForStart();
 }
 
 Status IndexUpdater::CheckGrowthFits(uint64_t byte_count) const {
@@ -123,28 +136,44 @@ Task<StatusOr<bool>> IndexUpdater::UpdateIndex() {
   if (!context_.store.IsMaintenanceStarted()) co_return false;
   ForgetDeletedParts();
   Batch batch = SelectBatch();
-  Status status;
-  if (!batch.parts.empty()) {
-    std::optional<PartId> failed_part;
-    status = co_await index_.AddParts(batch.parts, failed_part);
-    if (failed_part) {
-      report_read_error_(*failed_part, status);
-      const auto part = std::ranges::find(batch.parts, *failed_part,
-                                          [](const auto& part) { return part->GetInfo().id; });
-      WAYBILL_CHECK(part != batch.parts.end());
-      read_failures_[*failed_part] = {
-          *part, context_.GetTime() + kDelaysPerRetry * context_.options.index.idle_delay, status};
-    } else if (status.ok()) {
-      for (const auto& part : batch.parts) read_failures_.erase(part->GetInfo().id);
-    }
-    batch.parts.clear();
+  if (schedule_.has_buffered_batches && resources_.is_buffer_in_use && !batch.parts.empty()) {
+    batch = {};  // Its parts would stay pinned during the wait.
+    while (resources_.is_buffer_in_use) co_await resources_.buffer_released.Wait();
+    batch = SelectBatch();
   }
+  Status status;
+  if (!batch.parts.empty()) status = co_await AddBatch(std::exchange(batch.parts, {}));
   status.Update(co_await index_.Compact(status.ok() && batch.has_backlog));
   CO_RETURN_IF_ERROR(status);
   if (!batch.has_backlog && read_failures_.empty()) {
     built_replica_ids_ = std::move(batch.replica_ids);
   }
   co_return batch.has_backlog;
+}
+
+Task<Status> IndexUpdater::AddBatch(LocalIndex::PartList parts) {
+  if (schedule_.has_buffered_batches) {
+    WAYBILL_CHECK(!resources_.is_buffer_in_use);
+    resources_.is_buffer_in_use = true;
+  }
+  const absl::Cleanup release_buffer = [this] {
+    if (!schedule_.has_buffered_batches) return;
+    resources_.is_buffer_in_use = false;
+    resources_.buffer_released.NotifyAll();
+  };
+  std::optional<PartId> failed_part;
+  const Status status = co_await index_.AddParts(parts, failed_part);
+  if (failed_part) {
+    report_read_error_(*failed_part, status);
+    const auto part =
+        std::ranges::find(parts, *failed_part, [](const auto& part) { return part->GetInfo().id; });
+    WAYBILL_CHECK(part != parts.end());
+    read_failures_[*failed_part] = {
+        *part, context_.GetTime() + kDelaysPerRetry * context_.options.index.idle_delay, status};
+  } else if (status.ok()) {
+    for (const auto& part : parts) read_failures_.erase(part->GetInfo().id);
+  }
+  co_return status;
 }
 
 bool IndexUpdater::IsBuilt() const {

@@ -6,6 +6,7 @@
 #include "index/local_index.h"
 #include "proto/index.pb.h"
 #include "replica/state/shard_state.h"
+#include "runtime/background_pacer.h"
 
 namespace waybill {
 
@@ -23,6 +24,17 @@ struct IndexSchedule {
   // The index is removed unless this many margins of disk space are free, and grows only with one
   // more. See DiskSpaceMonitor::CheckDerivedDataFits.
   int margin_count = 1;
+  // A batch holds its postings in memory, so only one such batch runs at a time on the node.
+  bool has_buffered_batches = false;
+};
+
+// What the builds of a node's indexes share.
+struct IndexBuildResources {
+  explicit IndexBuildResources(NodeContext& context);
+
+  BackgroundPacer cpu_pacer;
+  bool is_buffer_in_use = false;  // See IndexSchedule::has_buffered_batches.
+  Signal buffer_released;
 };
 
 // Keeps one LocalIndex up to date with the parts of all replicas on the node.
@@ -30,8 +42,9 @@ class IndexUpdater {
  public:
   using ReadErrorHandler = std::function<void(PartId, const Status&)>;
 
-  IndexUpdater(NodeContext& context, const std::string& name, std::shared_ptr<const IndexKind> kind,
-               IndexSchedule schedule, ReadErrorHandler report_read_error);
+  IndexUpdater(NodeContext& context, IndexBuildResources& resources, const std::string& name,
+               std::shared_ptr<const IndexKind> kind, IndexSchedule schedule,
+               ReadErrorHandler report_read_error);
 
   LocalIndex& GetIndex() { return index_; }
   const LocalIndex& GetIndex() const { return index_; }
@@ -58,12 +71,15 @@ class IndexUpdater {
   Task<> RunUpdates();
   // Returns whether further parts are waiting.
   Task<StatusOr<bool>> UpdateIndex();
+  Task<Status> AddBatch(LocalIndex::PartList parts);
+  Task<> PaceBuild(uint64_t cost);
   void ForgetDeletedParts();
   bool IsCovered(const PartIndex::Day& day) const;
   bool IsBuilt() const;
   Batch SelectBatch();
 
   NodeContext& context_;
+  IndexBuildResources& resources_;
   const IndexSchedule schedule_;
   const ReadErrorHandler report_read_error_;
   LocalIndex index_;

@@ -25,7 +25,8 @@ IndexSchedule MakeFieldSchedule(const IndexOptions& options) {
           .max_waiting_row_count = 200'000,
           .max_batch_row_count = 1'000'000,
           // Every lookup uses the directory, so that is the last to be removed.
-          .margin_count = 2};
+          .margin_count = 2,
+          .has_buffered_batches = true};
 }
 
 std::string MakeFieldIndexName(std::string_view field) {
@@ -37,7 +38,7 @@ std::string MakeFieldIndexName(std::string_view field) {
 NodeIndexes::NodeIndexes(NodeContext& context, IndexUpdater::ReadErrorHandler report_read_error)
     : context_(context),
       report_read_error_(std::move(report_read_error)),
-      directory_(context, kDirectoryName, CreateShipmentDirectoryKind(),
+      directory_(context, build_resources_, kDirectoryName, CreateShipmentDirectoryKind(),
                  MakeDirectorySchedule(context.options.index), report_read_error_) {
   context.on_edit = std::bind_front(&NodeIndexes::InheritCoverage, this);
   tasks_.Spawn(RunSettingsLoop());
@@ -58,7 +59,7 @@ Task<> NodeIndexes::RunSettingsLoop() {
     const std::set<std::string> fields = ListDeclaredFields();
     std::erase_if(field_indexes_, [&](const auto& index) { return !fields.contains(index.first); });
     for (const std::string& field : fields) {
-      field_indexes_.try_emplace(field, context_, MakeFieldIndexName(field),
+      field_indexes_.try_emplace(field, context_, build_resources_, MakeFieldIndexName(field),
                                  CreateFieldIndexKind(field),
                                  MakeFieldSchedule(context_.options.index), report_read_error_);
     }

@@ -33,6 +33,7 @@ class NodeIndexes {
 
   NodeContext& context_;
   const IndexUpdater::ReadErrorHandler report_read_error_;
+  IndexBuildResources build_resources_{context_};
   IndexUpdater directory_;
   std::map<std::string, IndexUpdater> field_indexes_;
   Signal settings_changed_;

@@ -23,6 +23,7 @@ constexpr Duration kIdleLoopSampleInterval = 100ms;
 
 constexpr Duration kAdjustmentInterval = 250ms;
 constexpr Duration kIdleDelay = 1s;
+constexpr Duration kRecentSyncAge = 2s;
 // The event loop handles the chunks of a burst in a row.
 constexpr Seconds kBurstDuration = 2ms;
 // Low, because a short transfer ends before the first sign that its rate is too high.
@@ -88,6 +89,15 @@ void TransferPacer::RecordLookup(Duration latency) {
     return;
   loop_sample_time_ = now;
   tasks_.Spawn(SampleLoopDelay());
+}
+
+void TransferPacer::RecordSync(Duration latency) {
+  syncs_.AddSample(latency, IsSteady());
+  last_sync_time_ = clock_.GetTime();
+}
+
+bool TransferPacer::HasRecentSyncs() const {
+  return last_sync_time_ > clock_.GetTime() - kRecentSyncAge;
 }
 
 // A timer is as late as a request that arrives at its deadline.

@@ -48,7 +48,9 @@ class TransferPacer {
 
   // latency excludes the wait for the event loop, which the pacer samples itself.
   void RecordLookup(Duration latency);
-  void RecordSync(Duration latency) { syncs_.AddSample(latency, IsSteady()); }
+  void RecordSync(Duration latency);
+  // Whether the node has stored an insert part in the last seconds.
+  bool HasRecentSyncs() const;
   // Slow syncs do not lower the rate at its next adjustment, because no client waits for them.
   void IgnoreSyncs() { should_ignore_syncs_ = true; }
 
@@ -72,6 +74,7 @@ class TransferPacer {
   LatencyMonitor syncs_;
   LatencyMonitor loop_delays_;
   TimePoint loop_sample_time_ = TimePoint::min();
+  TimePoint last_sync_time_ = TimePoint::min();
 
   // In bytes per second.
   double rate_ = 0;

@@ -1,0 +1,127 @@
+// Index builds and feed consumers on nodes that are short of CPU time. All durations are simulated.
+#include <ranges>
+
+#include "query/index_status_method.h"
+#include "simulation/recovery_tests/operation_fixture.h"
+
+namespace waybill {
+namespace {
+
+void AdjustScenario(Scenario& scenario) {
+  scenario.shard_count = 1;
+  scenario.node_count = 3;
+  scenario.spare_node_count = 0;
+  scenario.node.store = {};
+  scenario.node.replica = {};
+}
+
+class BackgroundWorkTest : public OperationFixture {
+ protected:
+  BackgroundWorkTest() : OperationFixture(AdjustScenario) { StopLoad(); }
+
+  // Each has value_count distinct values in its field "order".
+  void WriteOrders(int row_count, int value_count) {
+    std::string rows;
+    for (int index = 0; index < row_count; ++index) {
+      const auto values = std::views::iota(index * value_count, (index + 1) * value_count);
+      AppendRow({.shipment_id = fmt::format("B{}", index),
+                 .time_us = kSimulatedEpochUs,
+                 .presence_mask = kExtraFieldsBit,
+                 .extra_fields = fmt::format(R"("order":[{}])", fmt::join(values, ","))},
+                rows);
+    }
+    const auto result = world_.RunTask(SimulatedCluster::CallNode<WriteResult>(
+        node_, [rows](NodeProgram& program) { return program.WriteRows(rows); }));
+    ASSERT_TRUE(result && result->error.ok());
+  }
+
+  // Makes the event loop of node_ late by 2 ms on average, beside a stream of writes.
+  void StartContention() {
+    delays_.Spawn(DelayNode());
+    writers_.Spawn(WriteContinuously());
+    RunFor(3s);
+  }
+
+  bool IsFieldIndexBuilt() {
+    const auto response = CallNode(kIndexStatusMethod, node_, {});
+    return response.ok() && response->indexes_size() == 2 && response->indexes(1).is_built();
+  }
+
+  // Returns how many pages consumer_count consumers read in 2 s.
+  int CountPages(int consumer_count) {
+    const auto page_count = std::make_shared<int>(0);
+    TaskScope consumers;
+    for (int index = 0; index < consumer_count; ++index) consumers.Spawn(ReadPages(page_count));
+    RunFor(2s);
+    return *page_count;
+  }
+
+  Server& node_ = *cluster_.GetNodes().front();
+  TaskScope writers_;
+
+ private:
+  Task<> DelayNode() {
+    while (true) {
+      node_.process.Pause();
+      co_await SleepFor(clock_, 5700us);
+      node_.process.Resume();
+      co_await SleepFor(clock_, 2ms);
+    }
+  }
+
+  Task<> WriteContinuously() {
+    while (true) {
+      co_await WriteEvents(*cluster_.GetNodes().back());
+      co_await SleepFor(clock_, 50ms);
+    }
+  }
+
+  static Task<Status> ReadFirstPage(NodeProgram& program) {
+    FeedCursor cursor = FeedCursor::MakeOldest({});
+    TimePoint start_time;
+    co_return (co_await GetNodeRouter(program).GetChangeReader().ReadPacedPage(
+                   cursor, 1000, /*is_strong=*/false, TimePoint::max(), start_time))
+        .status();
+  }
+
+  Task<> ReadPages(std::shared_ptr<int> page_count) {
+    while (true) {
+      const auto status = co_await SimulatedCluster::CallNode<Status>(node_, ReadFirstPage);
+      *page_count += status && status->ok();
+      co_await SleepFor(clock_, 20ms);
+    }
+  }
+
+  Clock& clock_ = cluster_.GetClientClock();
+  TaskScope delays_;
+};
+
+TEST_P(BackgroundWorkTest, IndexBuildYieldsToWrites) {
+  WriteOrders(4000, 200);
+  RunFor(5s);  // An index covers only merged parts.
+  StartContention();
+  proto::UpdateSettingsRequest request;
+  request.mutable_changes()->mutable_indexed_fields()->add_names("order");
+  ASSERT_EQ(world_.RunTask(coordinators_.Call(kUpdateSettingsMethod, request)).status(),
+            OkStatus());
+  RunFor(3s);
+  EXPECT_FALSE(IsFieldIndexBuilt());
+  writers_.CancelTasks();
+  RunFor(5s);
+  EXPECT_TRUE(IsFieldIndexBuilt());
+}
+
+TEST_P(BackgroundWorkTest, FeedYieldsToWrites) {
+  WriteOrders(1000, 1);
+  StartContention();
+  const int paced_count = CountPages(8);
+  EXPECT_GE(paced_count, 10);
+  writers_.CancelTasks();
+  RunFor(3s);
+  EXPECT_GE(CountPages(8), 2 * paced_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, BackgroundWorkTest, testing::Values(1, 2));
+
+}  // namespace
+}  // namespace waybill
