@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/log.h"
 #include "manifest/pending_parts.h"
 #include "part/row_order.h"
 
@@ -101,6 +102,11 @@ StatusOr<std::vector<uint32_t>> FindOmittedRows(const ErasureCheck& check, ReadM
 }
 
 void FinishCheck(std::span<const uint32_t> row_indexes, LogIndex version, RowBatch& batch) {
+  for (const uint32_t index : row_indexes) {
+    if (batch.erasure_evidence != proto::ERASURE_EVIDENCE_UNDECIDED) break;
+    LogWarning("omitting an undecided erasure that covers a later event",
+               {{"shipment_id", batch.GetRows()[index].GetShipmentId()}});
+  }
   batch.RemoveRows(row_indexes);
   batch.omitted_erasure_count += row_indexes.size();
   batch.erasure_check_version = std::max(batch.erasure_check_version.value_or(0), version);
