@@ -27,8 +27,10 @@ bool MayHoldLostRows(const Manifest& manifest, const ManifestEntry& entry) {
 
 bool MayHoldLostRows(std::span<const ManifestEntry> losses, const ManifestEntry& entry) {
   return std::ranges::any_of(losses, [&](const ManifestEntry& loss) {
+    // A part that a recovery has made pending has no insert_versions, and was merged into no loss.
     return entry.part.id == loss.part.id ||
-           (entry.level <= loss.level && entry.insert_versions.Overlaps(loss.insert_versions) &&
+           (entry.insert_versions.last != 0 && entry.level <= loss.level &&
+            entry.insert_versions.Overlaps(loss.insert_versions) &&
             entry.part.hash_range.Overlaps(loss.visible_range) &&
             entry.part.time_range.Overlaps(loss.part.time_range));
   });

@@ -1,6 +1,7 @@
 #include "recovery/epoch_writer.h"
 
 #include "common/version.h"
+#include "manifest/accepted_loss.h"
 #include "manifest/key_buckets.h"
 #include "manifest/log_record.h"
 
@@ -58,6 +59,14 @@ std::string EpochWriter::MakePendingRecord(ShardId shard_id,
   proto::LogRecord record;
   proto::ShardEdit& edit = AddEdit(record, shard_id);
   for (const ManifestEntry& entry : entries) ToProto(entry, edit.add_pending_parts());
+  return FinishRecord(std::move(record), false);
+}
+
+std::string EpochWriter::MakeLossRecord(ShardId shard_id, std::span<const ManifestEntry> losses) {
+  static_assert(kMaxLossCount <= kMaxEntriesPerRecord);
+  proto::LogRecord record;
+  proto::ShardEdit& edit = AddEdit(record, shard_id);
+  for (const ManifestEntry& loss : losses) ToProto(loss, edit.add_losses());
   return FinishRecord(std::move(record), false);
 }
 

@@ -23,6 +23,8 @@ class EpochWriter {
   std::string MakeKeyRecord(const proto::KeyBucket& bucket);
   std::string MakeEntryRecord(ShardId shard_id, std::span<const ManifestEntry> entries);
   std::string MakePendingRecord(ShardId shard_id, std::span<const ManifestEntry> entries);
+  // Replaces the shard's accepted losses.
+  std::string MakeLossRecord(ShardId shard_id, std::span<const ManifestEntry> losses);
   std::string MakeLastRecord();
 
   // That of the record that was made last.

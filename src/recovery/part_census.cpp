@@ -54,6 +54,9 @@ void PartCensus::AddJournal(size_t replica_index, const proto::SurveyedJournal& 
     journaled_ids_.insert(id);
     if (IsRelevant(entry)) journal.entries.push_back(entry);
   }
+  for (const ManifestEntry& loss : manifest.GetLosses()) {
+    if (IsRelevant(loss)) journal.losses.push_back(loss);
+  }
   for (const auto& [id, entry] : manifest.GetPendingParts()) {
     journaled_ids_.insert(id);
     if (IsRelevant(entry) && !MayHoldLostRows(manifest.GetLosses(), entry)) {
@@ -123,6 +126,16 @@ PartAccount PartCensus::AccountForParts() const {
     }
   }
   return account;
+}
+
+std::vector<ManifestEntry> PartCensus::ListAcceptedLosses() const {
+  std::vector<ManifestEntry> losses;
+  for (const Journal& journal : journals_) {
+    for (const ManifestEntry& loss : journal.losses) {
+      if (std::ranges::count(losses, loss) == 0) AddLoss(loss, losses);
+    }
+  }
+  return losses;
 }
 
 // A replica syncs its journal before it deletes a part, so none has deleted one of the newest.

@@ -41,6 +41,8 @@ class PartCensus {
   void AddVerifiedCopies(const proto::VerifyCopiesResponse& copies);
 
   PartAccount AccountForParts() const;
+  // As Manifest::GetLosses.
+  std::vector<ManifestEntry> ListAcceptedLosses() const;
   // Whether a journal lists or retires the part, or it has an intact copy.
   bool ExplainsPart(PartId id) const { return journaled_ids_.contains(id) || HasIntactCopy(id); }
   // Of the journals that overlap range.
@@ -58,6 +60,7 @@ class PartCensus {
     LogIndex version = 0;
     std::vector<ManifestEntry> entries;        // Within the shard, and not expired.
     std::vector<ManifestEntry> pending_parts;  // The same.
+    std::vector<ManifestEntry> losses;         // The same.
   };
 
   struct UnlistedPart {

@@ -378,6 +378,8 @@ class Recovery {
     if (topology.HasFeature(kPendingPartsFeature)) {
       CO_RETURN_IF_ERROR(co_await WriteEntries(std::exchange(plan_.pending_parts, {}),
                                                &EpochWriter::MakePendingRecord, writer));
+      CO_RETURN_IF_ERROR(co_await WriteEntries(std::exchange(plan_.accepted_losses, {}),
+                                               &EpochWriter::MakeLossRecord, writer));
     }
     CO_RETURN_IF_ERROR(co_await WriteEntries(std::exchange(plan_.manifests, {}),
                                              &EpochWriter::MakeEntryRecord, writer));

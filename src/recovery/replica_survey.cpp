@@ -125,6 +125,7 @@ Task<StatusOr<ManifestPlan>> ReplicaSurvey::PlanManifests(
     std::erase_if(account.damaged_unlisted_parts, is_explained);
     DescribeLosses(topology, shard, census, account, plan.losses);
     selector.AddShard(FromProto(shard.hash_range()), census.ListIntactFiles(account.needed_parts));
+    plan.accepted_losses[shard.id()] = census.ListAcceptedLosses();
     needed_parts[shard.id()] = std::move(account.needed_parts);
     // ClusterSurvey::CheckAbsentReplicas has decided on a shard with an absent or emptied replica.
     if (shard.restoring_replica_ids_size() < shard.replicas_size()) continue;

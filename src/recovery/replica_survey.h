@@ -20,6 +20,7 @@ struct ManifestPlan {
   // The other parts that may have acknowledged rows. A restoring replica has an intact copy of
   // each.
   EntriesByShard pending_parts;
+  EntriesByShard accepted_losses;  // Of the earlier epochs.
   // One description for each cause for which acknowledged events would, or might, be missing.
   std::vector<std::string> losses;
 };

@@ -8,6 +8,7 @@ import pytest
 
 from harness.disk_faults import list_part_files, list_segment_files
 from harness.erasure import erase_shipments
+from harness.etcd import erase_etcd
 from harness.events import make_batch, make_event
 from harness.operations import list_shard_ids, run_operation
 from harness.single_shard import NODE_NAMES, list_entries, merge_insert_parts, save_merged_part
@@ -66,7 +67,8 @@ def test_quarantine_restore_after_a_split_commits_no_refused_erasure(cluster):
     assert api.get_timeline("S1")["events"] == EVENTS
 
 
-def accept_loss_of_the_erasure(cluster):
+def lose_the_erasure(cluster):
+    """Return the id of its part, once accept-loss offers to remove that."""
     part_id = min(
         part["id"] for part in cluster.list_parts(0) if part["rows"] == 1 and part["level"]
     )
@@ -79,14 +81,28 @@ def accept_loss_of_the_erasure(cluster):
         for path in list_segment_files(directory):  # They may still have the merge's inputs.
             path.unlink()
     cluster.start_processes(*NODE_NAMES)
-    command = "accept-loss", "--shard=1", "--yes"
+    command = "accept-loss", "--shard=1", "--dry-run"
     wait_until(
-        lambda: cluster.run_command(*command, expected_exit_code=None).returncode == 0,
-        "accept-loss",
+        lambda: part_id in cluster.run_command(*command, expected_exit_code=None).stdout,
+        "the report of the lost part",
     )
+    return part_id
 
 
-def test_accept_loss_salvages_an_erasure_from_its_refused_attempt(cluster):
+def interrupt_accept_loss_by_recover(cluster, part_id):
+    # The first request of the command removes the part, and only the later ones salvage it.
+    body = {"shard": 1, "parts": [part_id], "confirm": True}
+    cluster.get_api().run_query("/v1/parts/accept-loss", body).parse_json(200)
+    wait_until(
+        lambda: all(part_id not in json.dumps(cluster.list_parts(0, name)) for name in NODE_NAMES),
+        "the removal of the part",
+    )
+    erase_etcd(cluster)
+    cluster.run_command("recover")
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_accept_loss_salvages_an_erasure_from_its_refused_attempt(cluster, is_interrupted):
     api = cluster.get_api()
     api.save_events(EVENTS)
     quarantine_refused_erasure(cluster, "S1")
@@ -94,7 +110,10 @@ def test_accept_loss_salvages_an_erasure_from_its_refused_attempt(cluster):
     assert api.get_timeline("S1")["events"] == EVENTS
     erase_shipments(api, ["S1"], to=TO_TIME)
     merge_insert_parts(cluster, lambda: make_batch(2))
-    accept_loss_of_the_erasure(cluster)
+    part_id = lose_the_erasure(cluster)
+    if is_interrupted:
+        interrupt_accept_loss_by_recover(cluster, part_id)
+    cluster.run_command("accept-loss", "--shard=1", "--yes")
     assert api.save_events(EVENTS).get("erased") == len(EVENTS)
 
 
@@ -115,5 +134,6 @@ def test_accept_loss_salvages_an_erasure_from_a_decided_entry(cluster, tmp_path)
     cluster.wait_until_healthy()
     api.save_events(make_batch(1))
     wait_until(lambda: list_entries(cluster), "a quarantine entry")
-    accept_loss_of_the_erasure(cluster)
+    lose_the_erasure(cluster)
+    cluster.run_command("accept-loss", "--shard=1", "--yes")
     assert api.save_events([make_event("S1")]).get("erased") == 1

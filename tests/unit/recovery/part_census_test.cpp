@@ -121,6 +121,18 @@ TEST_F(PartCensusTest, PendingPartNeedsACopyUnlessItsLossIsAccepted) {
   EXPECT_THAT(AccountForParts({}).lost_parts, IsEmpty());
 }
 
+TEST_F(PartCensusTest, AcceptedLossIsKeptAndExcusesNoOtherPendingPart) {
+  const ManifestEntry lost = MakeTestEntry(1, {0, 0});
+  for (const LogIndex version : {3, 4}) {
+    AddReplica(version, {});
+    proto::ManifestSnapshot& manifest = *replicas_.back().mutable_journals(0)->mutable_manifest();
+    ToProto(lost, manifest.add_losses());
+    ToProto(MakeTestEntry(2, {0, 0}), manifest.add_pending_parts());
+  }
+  EXPECT_THAT(PartCensus({}, kNoCutoff, replicas_).ListAcceptedLosses(), ElementsAre(lost));
+  EXPECT_THAT(ListSerials(AccountForParts({}).lost_parts), ElementsAre(2));
+}
+
 TEST_F(PartCensusTest, PendingPartOfTheLogCountsUnlessAJournalIsNewer) {
   AddReplica(3, {});
   proto::InspectLogResponse log;
