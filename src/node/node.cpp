@@ -19,6 +19,7 @@
 #include "node/undecided_parts.h"
 #include "query/local_lookups.h"
 #include "recovery/part_reinsertion.h"
+#include "recovery/pending_part_file.h"
 #include "recovery/shard_restore.h"
 #include "recovery/survey_service.h"
 #include "repair/erasure_purge.h"
@@ -358,6 +359,7 @@ class Node::Implementation {
                                             : CloseUnusedConnections(runtime_.clock, rpc_));
     tasks_.Spawn(RestoreEarlierEpochs(
         *context_, [this] { return replicas_.IsReady(); }, MakeRestoreWriter()));
+    tasks_.Spawn(PrunePendingPartList(*context_, topology_changed_));
     tasks_.Spawn(MonitorIsolation(
         runtime_.clock, rpc_, topology_watcher_, node_id_,
         [this] { return replicas_.GetCurrentTime(); },

@@ -31,6 +31,12 @@ PartCensus::PartCensus(HashRange shard_range, int64_t cutoff_us,
       part.replica_indexes.push_back(index);
     }
   }
+  for (const proto::SurveyReplicaResponse& replica : replicas_) {
+    const proto::PendingPartList& list = replica.pending_part_list();
+    for (const proto::PendingPartList::Shard& shard : list.shards()) {
+      AddPendingEntries(shard.parts(), GetFirstIndex(list.epoch() + 1) - 1);
+    }
+  }
   std::erase_if(unlisted_parts_, [this](const auto& element) {
     const std::optional<PartInfo>& info = element.second.info;
     return journaled_ids_.contains(element.first) || (info && info->IsExpired(cutoff_us_));
@@ -66,10 +72,15 @@ void PartCensus::AddJournal(size_t replica_index, const proto::SurveyedJournal& 
 }
 
 void PartCensus::AddPendingParts(const proto::InspectLogResponse& log) {
-  for (const proto::ManifestEntry& message : log.pending_parts()) {
+  AddPendingEntries(log.pending_parts(), log.state_index());
+}
+
+void PartCensus::AddPendingEntries(
+    const google::protobuf::RepeatedPtrField<proto::ManifestEntry>& entries, LogIndex max_version) {
+  for (const proto::ManifestEntry& message : entries) {
     const ManifestEntry entry = FromProto(message);
     for (Journal& journal : journals_) {
-      if (IsRelevant(entry) && journal.version <= log.state_index()) {
+      if (IsRelevant(entry) && journal.version <= max_version) {
         journal.pending_parts.push_back(entry);
       }
     }

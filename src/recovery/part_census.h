@@ -72,6 +72,9 @@ class PartCensus {
     return entry.visible_range.Overlaps(shard_range_) && !entry.part.IsExpired(cutoff_us_);
   }
   void AddJournal(size_t replica_index, const proto::SurveyedJournal& surveyed);
+  // Adds entries to the journals whose version is at most max_version.
+  void AddPendingEntries(const google::protobuf::RepeatedPtrField<proto::ManifestEntry>& entries,
+                         LogIndex max_version);
 
   bool HasIntactCopy(PartId id) const { return file_ids_.contains(id) || other_ids_.contains(id); }
   void AccountForRange(HashRange range, PartAccount& account) const;

@@ -14,12 +14,12 @@ namespace {
 // A scan for a part without a copy reads every segment.
 constexpr Backoff kScanBackoff(1s, 30s);
 
+}  // namespace
+
 bool IsReinserted(const ReinsertedParts& reinserted, const PartInfo& part) {
   const auto found = reinserted.find(part.id);
   return found != reinserted.end() && found->second == part;
 }
-
-}  // namespace
 
 Task<Status> ReinsertParts(NodeContext& context, std::vector<PartInfo> parts, HashRange hash_range,
                            RowWriter write_rows, ReinsertedParts& reinserted) {

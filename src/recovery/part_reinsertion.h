@@ -14,6 +14,8 @@ namespace waybill {
 // The parts of which a node has inserted every row that one shard needs.
 using ReinsertedParts = std::map<PartId, PartInfo>;
 
+bool IsReinserted(const ReinsertedParts& reinserted, const PartInfo& part);
+
 // Inserts the rows within hash_range of each of parts that has an intact copy here, and adds it to
 // reinserted. Skips those that reinserted has already.
 Task<Status> ReinsertParts(NodeContext& context, std::vector<PartInfo> parts, HashRange hash_range,

@@ -155,6 +155,12 @@ class Recovery {
       CO_ASSIGN_OR_RETURN(const proto::InspectLogResponse log, co_await ConfirmNeed(should_force));
       if (!log.needs_recovery()) break;
       StatusOr<proto::Topology> message = co_await PlanEpoch(log);
+      if (message.ok() && !kPendingPartsFeature.IsEnabledIn(message->cluster_version())) {
+        const Topology planned(*message);
+        const Status status =
+            co_await replica_survey_.StorePendingParts(planned, plan_.pending_parts);
+        if (!status.ok()) message = status;
+      }
       if (!message.ok()) {
         // The last record of an interrupted run may have been appended after the inspection. The
         // nodes then register, and refuse the survey.

@@ -6,6 +6,7 @@
 #include "recovery/copy_scanner.h"
 #include "recovery/entry_selector.h"
 #include "recovery/retry.h"
+#include "runtime/task_group.h"
 
 namespace waybill {
 namespace {
@@ -149,6 +150,39 @@ Task<StatusOr<ManifestPlan>> ReplicaSurvey::PlanManifests(
     }
   }
   co_return plan;
+}
+
+Task<Status> ReplicaSurvey::StorePendingParts(const Topology& topology,
+                                              const EntriesByShard& pending_parts) {
+  // An empty list replaces that of an interrupted run, which may have chosen the same epoch.
+  std::map<NodeId, proto::PendingPartList> lists;
+  for (const proto::Shard& shard : topology.GetMessage().shards()) {
+    const std::vector<proto::Process> nodes = ListRestoringNodes(topology, shard);
+    proto::PendingPartList::Shard listed;
+    listed.set_shard_id(shard.id());
+    for (const proto::Process& node : nodes) listed.add_node_ids(node.id());
+    if (const auto found = pending_parts.find(shard.id()); found != pending_parts.end()) {
+      for (const ManifestEntry& entry : found->second) ToProto(entry, listed.add_parts());
+    }
+    for (const proto::Process& node : nodes) {
+      proto::PendingPartList& list = lists[node.id()];
+      if (!listed.parts().empty()) *list.add_shards() = listed;
+    }
+  }
+  Status error;
+  TaskGroup calls;
+  for (auto& [node_id, list] : lists) {
+    list.set_cluster_id(topology.GetClusterId());
+    list.set_epoch(GetEpoch(topology.GetVersion()));
+    calls.Spawn(StoreList(*topology.FindProcess(node_id), std::move(list), error));
+  }
+  co_await calls.WaitForAll();
+  co_return error;
+}
+
+Task<> ReplicaSurvey::StoreList(proto::Process node, proto::PendingPartList list, Status& error) {
+  const auto response = co_await CallNode(kStorePendingPartsMethod, node, std::move(list));
+  if (!absl::IsUnimplemented(response.status())) error.Update(response.status());
 }
 
 Task<StatusOr<PartCensus>> ReplicaSurvey::TakeCensus(

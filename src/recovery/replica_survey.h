@@ -35,6 +35,8 @@ class ReplicaSurvey {
   // answers of the coordinators.
   Task<StatusOr<ManifestPlan>> PlanManifests(const Topology& topology,
                                              std::span<const proto::InspectLogResponse> logs);
+  // Replaces the list on each restoring node of topology. Skips those of an earlier release.
+  Task<Status> StorePendingParts(const Topology& topology, const EntriesByShard& pending_parts);
   // Reads the copies of each part, on nodes in this order, until one is intact. Returns the parts
   // without one. Fails if a node that may have one does not answer. A later PlanManifests
   // trusts no file of those parts unread.
@@ -46,6 +48,7 @@ class ReplicaSurvey {
                                         std::span<const proto::InspectLogResponse> logs);
   Task<StatusOr<proto::VerifyCopiesResponse>> VerifyCopies(const proto::Process& node,
                                                            std::vector<PartInfo> parts);
+  Task<> StoreList(proto::Process node, proto::PendingPartList list, Status& error);
   template <typename Request, typename Response>
   Task<StatusOr<Response>> CallNode(Method<Request, Response> method, const proto::Process& node,
                                     Request request);

@@ -8,6 +8,7 @@
 #include "recovery/copy_scanner.h"
 #include "recovery/hash_range_set.h"
 #include "recovery/part_reinsertion.h"
+#include "recovery/pending_part_file.h"
 #include "runtime/backoff.h"
 
 namespace waybill {
@@ -63,6 +64,12 @@ class QuarantineRestore {
   // Needs no further write for the parts that the quarantine had.
   Task<Status> ResolveParts(CoordinatorClient& coordinators) {
     return ResolvePendingParts(context_, *scope_.reporting_shard, coordinators,
+                               std::bind_front(&QuarantineRestore::WriteRows, this),
+                               reinserted_parts_);
+  }
+
+  Task<> WaitForListedParts() {
+    return ReinsertListedParts(context_, *scope_.reporting_shard,
                                std::bind_front(&QuarantineRestore::WriteRows, this),
                                reinserted_parts_);
   }
@@ -287,6 +294,7 @@ Task<> RestoreShardQuarantine(NodeContext& context, ShardState& shard,
                {{"shard", shard.GetShardId()}, {"error", error}});
     co_await SleepFor(context.runtime.clock, kRetryDelay);
   }
+  co_await restore.WaitForListedParts();
   LogInfo("restored the quarantine",
           {{"shard", shard.GetShardId()}, {"inserted_rows", restore.GetInsertedCount()}});
   shard.MarkQuarantineRestored();

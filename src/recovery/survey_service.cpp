@@ -1,11 +1,15 @@
 #include "recovery/survey_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <set>
 
 #include "common/bytes.h"
+#include "common/log.h"
 #include "manifest/cluster_state.h"
 #include "manifest/retention.h"
+#include "recovery/pending_part_file.h"
 #include "storage/damaged_segments.h"
 #include "storage/layout.h"
 
@@ -28,8 +32,10 @@ LogIndex FindLowestJournalIndex(const std::vector<RecoveredJournal>& journals, H
 // Blocks.
 StatusOr<proto::SurveyReplicaResponse> ListPartFiles(FileSystem& file_system,
                                                      const std::string& data_directory,
-                                                     LogIndex journal_index) {
+                                                     ClusterId cluster_id, LogIndex journal_index) {
   proto::SurveyReplicaResponse response;
+  *response.mutable_pending_part_list() =
+      ReadPendingPartList(file_system, data_directory, cluster_id);
   response.set_has_lost_segments(HasLostSegments(file_system, data_directory, journal_index));
   const auto entries =
       file_system.ListDirectoryWithErrors(JoinPath(data_directory, kPartsDirectoryName));
@@ -75,6 +81,8 @@ void SurveyService::AddMethods(RpcServer& server) {
     return HandleSurveyReplica(std::move(request));
   });
   server.AddMethod(kVerifyCopiesMethod, std::bind_front(&SurveyService::HandleVerifyCopies, this));
+  server.AddMethod(kStorePendingPartsMethod,
+                   std::bind_front(&SurveyService::HandleStorePendingParts, this));
 }
 
 void SurveyService::SetDirectory(const DataDirectory& directory,
@@ -154,12 +162,13 @@ Task<StatusOr<proto::SurveyReplicaResponse>> SurveyService::HandleSurveyReplica(
   CO_RETURN_IF_ERROR(CheckSurvey(true));
   const HashRange range = FromProto(request.hash_range());
   const LogIndex journal_index = FindLowestJournalIndex(*journals_, range);
-  CO_ASSIGN_OR_RETURN(proto::SurveyReplicaResponse response,
-                      co_await RunOnWorker(runtime_.workers, Lane::kSync,
-                                           [&file_system = runtime_.file_system,
-                                            path = directory_->GetPath(), journal_index] {
-                                             return ListPartFiles(file_system, path, journal_index);
-                                           }));
+  CO_ASSIGN_OR_RETURN(
+      proto::SurveyReplicaResponse response,
+      co_await RunOnWorker(runtime_.workers, Lane::kSync,
+                           [&file_system = runtime_.file_system, path = directory_->GetPath(),
+                            cluster_id = identity_.cluster_id, journal_index] {
+                             return ListPartFiles(file_system, path, cluster_id, journal_index);
+                           }));
   CO_RETURN_IF_ERROR(CheckSurvey(true));
   if (!keeper_.IsIntactWithin(range)) {
     co_return MakeError(StatusCode::kFailedPrecondition,
@@ -177,6 +186,35 @@ Task<StatusOr<proto::SurveyReplicaResponse>> SurveyService::HandleSurveyReplica(
   }
   co_await AddUnlistedParts(range, response);
   co_return response;
+}
+
+Task<StatusOr<proto::StorePendingPartsResponse>> SurveyService::HandleStorePendingParts(
+    proto::PendingPartList list) {
+  CO_RETURN_IF_ERROR(CheckSurvey(/*should_fence=*/false));
+  if (journals_ == nullptr) co_return absl::UnavailableError("the node is not fenced");
+  if (list.cluster_id() != identity_.cluster_id) {
+    co_return MakeError(StatusCode::kFailedPrecondition,
+                        "the list belongs to cluster {:016x}, and the node to cluster {:016x}",
+                        list.cluster_id(), identity_.cluster_id);
+  }
+  if (std::exchange(is_storing_list_, true)) {
+    co_return absl::UnavailableError("the node is storing an earlier list of pending parts");
+  }
+  const absl::Cleanup end_storing = [this] { is_storing_list_ = false; };
+  const Status status =
+      co_await RunOnWorker(runtime_.workers, Lane::kSync,
+                           [&file_system = runtime_.file_system, path = directory_->GetPath(),
+                            guard = directory_->GetGuard(), list = std::move(list)] {
+                             RETURN_IF_ERROR(guard->CheckPaths());
+                             return WritePendingPartList(file_system, path, list);
+                           });
+  // A full node still restores, and the list of any other replica keeps the shard from serving.
+  if (absl::IsResourceExhausted(status)) {
+    LogWarning("cannot store the list of pending parts", {{"error", status}});
+  } else if (!status.ok()) {
+    co_return absl::UnavailableError(status.message());
+  }
+  co_return proto::StorePendingPartsResponse();
 }
 
 Task<> SurveyService::AddUnlistedParts(HashRange range, proto::SurveyReplicaResponse& response) {

@@ -14,7 +14,7 @@
 namespace waybill {
 
 // Describes a node's data directory to a recovery. A node that is waiting to register changes no
-// file, so a registered one is fenced by restarting it.
+// part or journal, so a registered one is fenced by restarting it.
 class SurveyService {
  public:
   struct Callbacks {
@@ -46,6 +46,8 @@ class SurveyService {
       proto::SurveyReplicaRequest request);
   Task<StatusOr<proto::VerifyCopiesResponse>> HandleVerifyCopies(
       proto::VerifyCopiesRequest request);
+  Task<StatusOr<proto::StorePendingPartsResponse>> HandleStorePendingParts(
+      proto::PendingPartList list);
   // The node must not have registered.
   Task<> AddUnlistedParts(HashRange range, proto::SurveyReplicaResponse& response);
   Task<> RunScan(proto::VerifyCopiesRequest request, std::shared_ptr<Scan> scan);
@@ -60,6 +62,7 @@ class SurveyService {
   const std::vector<RecoveredJournal>* journals_ = nullptr;  // Null once the node has registered.
   NodeIdentity identity_;                                    // As the directory had it at start-up.
   std::map<std::string, std::shared_ptr<Scan>> scans_;  // The running ones, by encoded request.
+  bool is_storing_list_ = false;
   TaskScope tasks_;
 };
 

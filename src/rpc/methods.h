@@ -142,5 +142,7 @@ inline constexpr Method<proto::LogEvidence, proto::ReportEndedRunResponse> kRepo
     386};
 inline constexpr Method<proto::VerifyCopiesRequest, proto::VerifyCopiesResponse>
     kVerifyCopiesMethod{.id = 370, .request_class = RequestClass::kBulk};
+inline constexpr Method<proto::PendingPartList, proto::StorePendingPartsResponse>
+    kStorePendingPartsMethod{371};
 
 }  // namespace waybill

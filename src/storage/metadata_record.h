@@ -15,6 +15,7 @@ enum class MetadataMagic : uint32_t {
   kIndexCatalog = 0x43494257,  // "WBIC"
   kJournal = 0x4e4a4257,       // "WBJN"
   kLastInserts = 0x494c4257,   // "WBLI"
+  kPendingParts = 0x50504257,  // "WBPP"
   kQuarantine = 0x52514257,    // "WBQR"
   kTopology = 0x50544257,      // "WBTP"
 };

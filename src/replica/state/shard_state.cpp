@@ -357,6 +357,10 @@ void ShardState::FillReport(proto::ReplicaReport* report) const {
     if (is_restoring_ || report->unavailable_parts_size() == kMaxReportedUnavailableParts) break;
     ToProto(id, report->add_unavailable_parts());
   }
+  for (const PartId id : unrestorable_ids_) {
+    if (report->unavailable_parts_size() == kMaxReportedUnavailableParts) break;
+    ToProto(id, report->add_unavailable_parts());
+  }
   for (const auto& [id, received_size] : context_.transfers->GetPartialFiles()) {
     if (!incomplete_parts_.contains(id)) continue;
     missing_byte_count -= std::min(missing_byte_count, received_size);

@@ -195,7 +195,10 @@ class ShardState {
   bool IsRestoring() const { return is_restoring_; }
   void SetUnrestoredEntryCount(uint64_t count) { unrestored_entry_count_ = count; }
   void AddRestoredRows(uint64_t count) { restored_row_count_ += count; }
+  // The parts that the restore waits for, because no replica has an intact copy.
+  void SetUnrestorableParts(std::vector<PartId> ids) { unrestorable_ids_ = std::move(ids); }
   void MarkQuarantineRestored() { has_restored_quarantine_ = true; }
+  bool HasRestoredQuarantine() const { return has_restored_quarantine_; }
   // The node that last merged insert parts, or 0 if this process has seen no recent one.
   NodeId GetLastMerger() const;
   // Whether writes must be refused until insert parts have been merged.
@@ -268,6 +271,7 @@ class ShardState {
   bool is_restoring_;
   uint64_t unrestored_entry_count_ = 0;
   uint64_t restored_row_count_ = 0;
+  std::vector<PartId> unrestorable_ids_;
   bool has_restored_quarantine_ = false;
 
   Signal changed_;

@@ -189,7 +189,11 @@ std::optional<std::string> ManifestChecker::FindGarbage(const Server& node) cons
   if (!journal_ids.empty()) {
     return fmt::format("keeps the journal of replica {}", *journal_ids.begin());
   }
-  if (!files.temporary_paths.empty()) return "keeps " + files.temporary_paths.front();
+  for (const std::string& path : files.temporary_paths) {
+    // Only the current release knows that file, and removes it.
+    if (node.runs_previous_release && path.starts_with(GetDataPath("PENDING_PARTS"))) continue;
+    return "keeps " + path;
+  }
   if (files.segment_count > kMaxIdleSegmentCount) {
     return fmt::format("keeps {} segments", files.segment_count);
   }

@@ -26,6 +26,16 @@ constexpr std::array kTopLevelNames = {
 
 constexpr auto kFormats = previous_release::kMaxReadableFormats;
 
+// The previous release never opens it.
+constexpr std::string_view kIgnoredFileName = "PENDING_PARTS";
+
+// uncertain_count and has_incomplete_counts only qualify the counts that a restore reports.
+bool IsIgnoredField(const google::protobuf::Message& message, int number) {
+  return number == 740 &&
+         (message.GetDescriptor() == previous_release::proto::BackupCounts::descriptor() ||
+          message.GetDescriptor() == previous_release::proto::BackupProgress::descriptor());
+}
+
 Status IgnoreDamage(const Status& status) {
   return absl::IsUnimplemented(status) ? status : OkStatus();
 }
@@ -34,9 +44,12 @@ Status IgnoreDamage(const Status& status) {
 Status CheckFieldsAreKnown(const google::protobuf::Message& message) {
   using google::protobuf::FieldDescriptor;
   const google::protobuf::Reflection& reflection = *message.GetReflection();
-  if (const auto& fields = reflection.GetUnknownFields(message); !fields.empty()) {
+  const auto& unknown_fields = reflection.GetUnknownFields(message);
+  for (int index = 0; index < unknown_fields.field_count(); ++index) {
+    const int number = unknown_fields.field(index).number();
+    if (IsIgnoredField(message, number)) continue;
     return MakeError(StatusCode::kUnimplemented, "a {} has the unknown field {}",
-                     message.GetTypeName(), fields.field(0).number());
+                     message.GetTypeName(), number);
   }
   std::vector<const FieldDescriptor*> fields;
   reflection.ListFields(message, &fields);
@@ -111,7 +124,7 @@ Status CheckPreviousFile(std::string_view path, std::string_view bytes) {
   path = previous_release::RemoveSuffix(path, previous_release::kTemporarySuffix).value_or(path);
   const std::string_view top_level_name = path.substr(0, path.find('/'));
   const std::string_view file_name = path.substr(path.rfind('/') + 1);
-  if (std::ranges::count(kTopLevelNames, top_level_name) == 0) {
+  if (std::ranges::count(kTopLevelNames, top_level_name) == 0 && path != kIgnoredFileName) {
     return absl::UnimplementedError("the name is unknown");
   }
   if (path == previous_release::kIdentityFileName &&
