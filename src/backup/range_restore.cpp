@@ -8,7 +8,6 @@
 #include "backup/entry_attacher.h"
 #include "backup/erasure_restore.h"
 #include "common/log.h"
-#include "manifest/restore_counts.h"
 #include "part/row_order.h"
 #include "repair/quarantine_restore.h"
 
@@ -243,9 +242,7 @@ class RangeRestore {
       counts.duplicate_count -= new_count;
       counts.uncertain_count -= new_count;
     }
-    if (context_.node.topology->HasFeature(kRestoreCountsFeature)) {
-      counts_.set_uncertain_count(counts_.uncertain_count() + counts.uncertain_count);
-    }
+    counts_.set_uncertain_count(counts_.uncertain_count() + counts.uncertain_count);
     counts_.set_inserted_count(counts_.inserted_count() + counts.inserted_count);
     counts_.set_duplicate_count(counts_.duplicate_count() + counts.duplicate_count);
     counts_.set_expired_count(counts_.expired_count() + counts.expired_count);

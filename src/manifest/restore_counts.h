@@ -4,7 +4,7 @@
 
 namespace waybill {
 
-// The fields with which a restore, of a backup or a quarantine entry, declares uncertain counts.
-inline constexpr Feature kRestoreCountsFeature{"declaring the uncertain counts of a restore", 4};
+// A node of release 3 cannot stop a task and report its final counts.
+inline constexpr Feature kRestoreCountsFeature{"the final counts of a cancelled restore", 4};
 
 }  // namespace waybill

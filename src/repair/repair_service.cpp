@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/log.h"
-#include "manifest/restore_counts.h"
 #include "part/row_order.h"
 #include "repair/erasure_salvage.h"
 #include "repair/forked_ties.h"
@@ -259,10 +258,6 @@ Task<StatusOr<proto::SalvageResponse>> RepairService::HandleSalvage(bool is_loss
   co_await job->finished.WaitUntil(context_->runtime.clock, context_->GetTime() + kMaxProgressDelay,
                                    [&] { return job->progress.is_finished(); });
   proto::SalvageResponse response = job->progress;
-  if (!context_->topology->HasFeature(kRestoreCountsFeature)) {
-    response.clear_uncertain_count();
-    response.clear_run_id();
-  }
   if (!response.is_finished() && job->progress_time < context_->GetTime() - kJobTimeout) {
     response.set_is_finished(true);
     response.set_error(fmt::format("the node has read nothing for {} s", kJobTimeout / 1s));

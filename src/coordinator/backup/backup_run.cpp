@@ -108,7 +108,7 @@ proto::Operation BackupRun::MakeFinishedOperation(proto::Operation operation,
   progress.clear_activity();
   progress.clear_start_version();
   progress.clear_remaining_byte_count();
-  if (HasRestoreCounts()) progress.set_has_incomplete_counts(!ranges_.HasCompleteCounts());
+  if (!IsBackup()) progress.set_has_incomplete_counts(!ranges_.HasCompleteCounts());
   operation.set_state(state);
   operation.set_finish_time_us(clock_.GetWallTimeUs());
   return operation;
@@ -217,7 +217,7 @@ Task<Status> BackupRun::RunRestore() {
   // A successor must not choose a later backup once an event of this one has been inserted.
   while (logged_phase_ != proto::BACKUP_PHASE_COPYING) co_await phase_logged_.Wait();
   proto::BackupTaskRequest request = MakeRequest(proto::BACKUP_TASK_KIND_RESTORE_RANGE);
-  request.set_is_first_attempt(HasRestoreCounts());
+  request.set_is_first_attempt(true);
   CO_RETURN_IF_ERROR(co_await ranges_.RunTasks(std::move(request), last_error_));
   co_return CheckRestoreIsComplete();
 }
