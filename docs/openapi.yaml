@@ -262,6 +262,10 @@ paths:
           in: header
           description: Adds tabs while the scan is silent, and a final carriage return. HTTP/1.0 needs it.
           schema: {type: string, enum: ["1"]}
+        - name: Waybill-Cursor-Format
+          in: header
+          description: Before finalize, asks for equal times in the timeline's order.
+          schema: {type: string, enum: [e2]}
       responses:
         "200":
           description: A failure midway leaves the last line incomplete, and omits the final chunk.

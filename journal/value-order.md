@@ -14,7 +14,7 @@ was syntax, so `status=lost,dock=` and `status='lost'` were values that matched 
 | `08` | A 400, as for `+8`, which leaves `max` of a column of postal codes without a remedy. Equality with 8, which merges ids. | It ranks as 8, and equals only `"08"`. |
 | A time without an offset | Assuming UTC, which is silently wrong. Refusing every such bound, which breaks `eta>=2027-01-09` over UTC values. | A 400 only if the unknown offset decides. |
 | `min` and `max` | A rank for times between numbers and strings, which moves `""` and `"n/a"`. | A time sorts as its spelling in UTC. That is a total order, so shards combine. |
-| Before finalize | A 400, which fails working queries for the whole upgrade. | Release 3's order. A cursor's prefix keeps it for a scan. |
+| Before finalize | A 400, which fails working queries for the whole upgrade. | Release 3's order, [until every node is upgraded](before-finalize.md#the-two-orders). A cursor's prefix keeps it for a scan. |
 | `--where` | More patterns for base64 and URLs; `a=1&b=2` is both a URL and two conditions. | Every unescaped operator, leading quote and unknown escape is refused. |
 
 ## Failures

@@ -52,8 +52,6 @@ std::string FormatScanCursor(const ScanKey& last_key, bool is_descending);
 // Fails if cursor belongs to another order.
 StatusOr<ScanKey> ParseScanCursor(std::string_view cursor, bool is_descending);
 
-// The response header of an export that names the format of its cursors.
-inline constexpr std::string_view kExportFormatHeaderName = "Waybill-Cursor-Format";
 // The formats for equal times in row order, and in the timeline's order.
 inline constexpr std::string_view kRowOrderFormat = "e1";
 inline constexpr std::string_view kTimelineOrderFormat = "e2";

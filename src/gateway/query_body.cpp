@@ -7,23 +7,45 @@
 #include "query/row_filter.h"
 #include "query/time_bucket.h"
 #include "query/value_order.h"
+#include "router/order_confirmation.h"
 #include "router/routing.h"
 
 namespace waybill {
 namespace {
 
-StatusOr<proto::FieldMatching> ChooseFieldMatching(const EndpointCall& call) {
+// Whether the query has a range or an extreme of an extra field.
+bool DependsOnValueOrder(const proto::Filter& filter, const proto::Grouping& grouping) {
+  const auto is_extra_field = [](std::string_view name) {
+    const StatusOr<Field> field = Field::FromName(name, proto::FIELD_MATCHING_VALUE_ORDER);
+    return field.ok() && field->kind == FieldKind::kExtra;
+  };
+  const auto is_extra_range = [&](const proto::Condition& condition) {
+    return IsRange(condition) && is_extra_field(condition.field());
+  };
+  const auto is_extra_extreme = [&](const proto::Aggregate& aggregate) {
+    return (aggregate.function() == proto::AGGREGATE_FUNCTION_MIN ||
+            aggregate.function() == proto::AGGREGATE_FUNCTION_MAX) &&
+           is_extra_field(aggregate.field());
+  };
+  return std::ranges::any_of(filter.conditions(), is_extra_range) ||
+         std::ranges::any_of(grouping.aggregates(), is_extra_extreme);
+}
+
+// Before the finalize, the other queries keep a cursor that release 3 can continue.
+StatusOr<proto::FieldMatching> ChooseFieldMatching(const EndpointCall& call,
+                                                   const proto::Filter& filter,
+                                                   const proto::Grouping& grouping) {
   RETURN_IF_ERROR(CheckTopology(call.router.GetTopology()));
-  const bool has_feature = call.router.GetTopology()->HasFeature(kValueOrderFeature);
-  const std::string* const cursor = call.parameters.FindValue("cursor");
-  const bool has_value_order =
-      has_feature
-          ? !cursor || !cursor->starts_with(GetCursorPrefix(proto::FIELD_MATCHING_FLEXIBLE))
-          : cursor && cursor->starts_with(GetCursorPrefix(proto::FIELD_MATCHING_VALUE_ORDER));
-  if (has_value_order && !has_feature) {
-    return absl::UnavailableError(
-        "the cursor is of a later cluster version than this node has received");
+  const Topology& topology = *call.router.GetTopology();
+  if (const std::string* const cursor = call.parameters.FindValue("cursor")) {
+    for (const auto matching :
+         {proto::FIELD_MATCHING_FLEXIBLE, proto::FIELD_MATCHING_VALUE_ORDER}) {
+      if (cursor->starts_with(GetCursorPrefix(matching))) return matching;
+    }
   }
+  const bool has_value_order =
+      topology.HasFeature(kValueOrderFeature) ||
+      (DependsOnValueOrder(filter, grouping) && CanConfirmOrders(topology));
   return has_value_order ? proto::FIELD_MATCHING_VALUE_ORDER : proto::FIELD_MATCHING_FLEXIBLE;
 }
 
@@ -37,7 +59,8 @@ class QueryBodyReader {
         [this](std::string_view key, JsonValue& value) { return ReadMember(key, value); }));
     RETURN_IF_ERROR(call_.scope.OpenCursor(GetCursorContext(call_), call_.parameters));
     RETURN_IF_ERROR(LoadReadOptions(call_, body_.options));
-    ASSIGN_OR_RETURN(const proto::FieldMatching matching, ChooseFieldMatching(call_));
+    ASSIGN_OR_RETURN(const proto::FieldMatching matching,
+                     ChooseFieldMatching(call_, body_.filter, grouping_));
     body_.filter.set_matching(matching);
     grouping_.set_matching(matching);
     RETURN_IF_ERROR(CheckFieldAccess());

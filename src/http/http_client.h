@@ -36,6 +36,7 @@ struct HttpRequest {
   // Called with the result of each attempt.
   std::function<void(const StatusOr<HttpResponse>&)> on_attempt;
   bool accepts_progress = false;  // As in ServerRequest.
+  std::string cursor_format;      // The same.
   // An index into the endpoints. The rotation continues from there.
   std::optional<size_t> first_endpoint_index;
   std::optional<TimePoint> retry_deadline;  // Replaces HttpClientOptions::total_timeout.

@@ -44,6 +44,9 @@ std::string FormatRequestHeader(const HttpRequest& request, std::string_view add
     fmt::format_to(output, "Idempotency-Key: {}\r\n", request.idempotency_key);
   }
   if (request.accepts_progress) fmt::format_to(output, "{}: 1\r\n", kProgressHeaderName);
+  if (!request.cursor_format.empty()) {
+    fmt::format_to(output, "{}: {}\r\n", kExportFormatHeaderName, request.cursor_format);
+  }
   if (request.method != "GET")
     fmt::format_to(output, "Content-Length: {}\r\n", request.body.size());
   return header += "\r\n";

@@ -25,6 +25,9 @@ inline constexpr std::string_view kBatchMediaTypes[] = {kNdjsonMediaType, kJsonM
 inline constexpr std::string_view kCommandUserAgent = "waybill";
 // A node's response has its cluster's id in this header. A request with another id gets a 421.
 inline constexpr std::string_view kClusterHeaderName = "Waybill-Cluster";
+// In the response to an export, it names the format of its cursors. In the request, it names the
+// latest format that the client can compute.
+inline constexpr std::string_view kExportFormatHeaderName = "Waybill-Cursor-Format";
 // With this request header, a streamed body has kProgressByte at its start and at any position at
 // which the node is busy without output, and kEndByte at its end.
 inline constexpr std::string_view kProgressHeaderName = "Waybill-Progress";
@@ -45,6 +48,7 @@ struct ServerRequest {
   std::string token;       // The Waybill-Token header.
   std::string cluster_id;  // The header kClusterHeaderName.
   std::string idempotency_key;
+  std::string cursor_format;  // The header kExportFormatHeaderName.
   std::string authorization;
   std::string host;
   std::string origin;

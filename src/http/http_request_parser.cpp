@@ -44,7 +44,7 @@ HttpRequestParser::HttpRequestParser(const HttpServerOptions& options, const Bud
        {&request.method, &request.target, &request.content_type, &request.content_encoding,
         &request.accept_encoding, &request.token, &request.cluster_id, &request.idempotency_key,
         &request.authorization, &request.host, &request.origin, &request.fetch_site,
-        &request.fetch_destination, &request.body}) {
+        &request.fetch_destination, &request.cursor_format, &request.body}) {
     text->capacity() > kMaxRetainedCapacity ? FreeBuffer(*text) : text->clear();
   }
   request.producer_digest = 0;
@@ -126,6 +126,8 @@ void HttpRequestParser::on_field_impl(http::field field, StringView name, String
     AppendHeaderValue(value, request_.cluster_id);
   } else if (iequals(name, "Idempotency-Key")) {
     AppendHeaderValue(value, request_.idempotency_key);
+  } else if (iequals(name, kExportFormatHeaderName)) {
+    AppendHeaderValue(value, request_.cursor_format);
   } else if (iequals(name, kProgressHeaderName)) {
     request_.accepts_progress = true;
   } else if (iequals(name, "Sec-Fetch-Site")) {

@@ -97,6 +97,13 @@ StatusOr<HashRange> GetRemainingRange(const proto::ExportRequest& request) {
   return range;
 }
 
+template <typename Response>
+Task<StatusOr<Response>> ConfirmOrder(Task<StatusOr<Response>> handler) {
+  StatusOr<Response> response = co_await handler;
+  if (response.ok()) response->set_confirms_order(true);
+  co_return response;
+}
+
 }  // namespace
 
 QueryService::QueryService(Runtime& runtime, SnapshotProvider& snapshots)
@@ -105,9 +112,15 @@ QueryService::QueryService(Runtime& runtime, SnapshotProvider& snapshots)
 void QueryService::AddMethods(RpcServer& server) {
   server.AddMethod(kTimelineMethod, std::bind_front(&QueryService::HandleTimeline, this));
   server.AddMethod(kLatestMethod, std::bind_front(&QueryService::HandleLatest, this));
-  server.AddMethod(kExportMethod, std::bind_front(&QueryService::HandleExport, this));
-  server.AddMethod(kAggregateMethod, std::bind_front(&QueryService::HandleAggregate, this));
-  server.AddMethod(kScanMethod, std::bind_front(&QueryService::HandleScan, this));
+  server.AddMethod(kExportMethod, [this](proto::ExportRequest request) {
+    return ConfirmOrder(HandleExport(std::move(request)));
+  });
+  server.AddMethod(kAggregateMethod, [this](proto::AggregateRequest request) {
+    return ConfirmOrder(HandleAggregate(std::move(request)));
+  });
+  server.AddMethod(kScanMethod, [this](proto::ScanRequest request, RpcServer::Caller caller) {
+    return ConfirmOrder(HandleScan(std::move(request), std::move(caller)));
+  });
   server.AddMethod(kCancelQueryMethod, std::bind_front(&QueryService::HandleCancelQuery, this));
 }
 

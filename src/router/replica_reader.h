@@ -10,6 +10,7 @@
 
 #include "query/query_scheduler.h"
 #include "query/read_context.h"
+#include "router/order_confirmation.h"
 #include "router/read_continuation.h"
 #include "router/routing.h"
 #include "runtime/latency_estimate.h"
@@ -146,6 +147,12 @@ Task<StatusOr<Response>> ReplicaReader::CallReplica(Method<Request, Response> me
   if constexpr (std::is_same_v<Request, proto::TimelineRequest>) {
     if (replica.node_id == local_node_id_ && call_local_timeline_) {
       return call_local_timeline_(request, timeout);
+    }
+  }
+  if constexpr (requires(Response response) { response.confirms_order(); }) {
+    if (NeedsOrderConfirmation(request, *topology_.GetTopology())) {
+      return RequireOrderConfirmation(rpc_.Call(method, replica, request, timeout),
+                                      replica.node_id);
     }
   }
   return rpc_.Call(method, replica, request, timeout);

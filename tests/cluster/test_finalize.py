@@ -293,7 +293,10 @@ def test_scan_keeps_the_rules_of_its_first_page_across_finalize(cluster):
     def read_page(**members):
         return api.run_query("/v1/query", query | members).parse_json()
 
-    old_cursor = read_page(limit=1)["next_cursor"]
+    restart_processes(cluster, get_previous_binary(), "node-3")
+    old_page = cluster.get_api("node-3").run_query("/v1/query", query | {"limit": 1})
+    old_cursor = old_page.parse_json()["next_cursor"]
+    restart_processes(cluster, BINARY_PATH, "node-3")
     finalize_upgrade(cluster)
     new_cursor = read_page(limit=1)["next_cursor"]
     for cursor, expected_times in (old_cursor, times[2:]), (new_cursor, times[1:]):

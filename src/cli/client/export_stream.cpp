@@ -201,6 +201,7 @@ class ExportReceiver {
         .on_header = std::bind_front(&LineSplitter::AddHeader, &splitter),
         .on_attempt = std::bind_front(&Stream::RecordAttempt, &stream),
         .accepts_progress = true,
+        .cursor_format = std::string(kTimelineOrderFormat),
         // Beside a stalled stream, HasStalled ends the export instead.
         .retry_deadline = streams_.size() == 1 ? retry_deadline_ : std::nullopt};
     co_return (co_await client_.FetchBody(std::move(request))).status();

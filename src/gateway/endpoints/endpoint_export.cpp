@@ -5,6 +5,7 @@
 #include "gateway/response_compressor.h"
 #include "part/row_order.h"
 #include "query/timeline_position.h"
+#include "router/order_confirmation.h"
 #include "router/read_continuation.h"
 #include "router/response_rows.h"
 
@@ -144,6 +145,16 @@ Task<Status> TranslateTieBreaker(EndpointCall& call, const proto::ReadOptions& o
       "the lines that were received already");
 }
 
+// A client that follows the manual of release 3 computes a cursor of row order from any line. After
+// a rollback, release 3 would continue from it, and skip or repeat ties. So before the finalize,
+// only a client that asks for the timeline's order gets it.
+bool ShouldUseTimelineOrder(const EndpointCall& call, const std::optional<ExportPosition>& start) {
+  const Topology& topology = *call.router.GetTopology();
+  if (topology.HasFeature(kOrderStampFeature)) return true;
+  if (start && start->tie_breaker != Fingerprint{}) return start->has_timeline_order;
+  return call.request.cursor_format == kTimelineOrderFormat && CanConfirmOrders(topology);
+}
+
 }  // namespace
 
 EndpointResult ExportEvents(EndpointCall& call) {
@@ -157,13 +168,14 @@ EndpointResult ExportEvents(EndpointCall& call) {
   }
   proto::ExportRequest request;
   CO_RETURN_IF_ERROR(LoadReadOptions(call, *request.mutable_options()));
-  const Status feature_status = call.router.GetTopology()->CheckFeature(kOrderStampFeature);
-  const bool has_timeline_order = feature_status.ok();
-  request.set_has_timeline_order(has_timeline_order);
   CO_ASSIGN_OR_RETURN(HashRange hash_range, GetPartitionRange(call.parameters));
   std::optional<ExportPosition> start;
   if (const std::string* const cursor = call.parameters.FindValue("cursor")) {
     CO_ASSIGN_OR_RETURN(start, ParseExportCursor(*cursor));
+  }
+  const bool has_timeline_order = ShouldUseTimelineOrder(call, start);
+  request.set_has_timeline_order(has_timeline_order);
+  if (start) {
     const uint64_t hash = HashShipmentId(start->shipment_id);
     if (!hash_range.Contains(hash)) {
       co_return absl::InvalidArgumentError(
@@ -175,8 +187,6 @@ EndpointResult ExportEvents(EndpointCall& call) {
     if (has_timeline_order) {
       start->FillTimelineOrderRequest(request);
       start.reset();
-    } else if (start->has_timeline_order) {
-      co_return AddContext(feature_status, "a cursor of format e2");
     } else {
       request.set_after_row(start->MakePrecedingRow());
     }

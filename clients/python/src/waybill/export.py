@@ -37,10 +37,10 @@ def _parse_microseconds(text: str) -> int:
     return (datetime.datetime.fromisoformat(text) - EPOCH) // datetime.timedelta(microseconds=1)
 
 
-def _format_cursor(cursor_format: str, shipment_id: str, event_time: str) -> str:
-    """Return the cursor of the first event with that shipment and time."""
+def _format_cursor(shipment_id: str, event_time: str) -> str:
+    """Return the cursor of the first event with that shipment and time, for any release."""
     time_bits = _parse_microseconds(event_time) % 2**64
-    return f"{cursor_format}{time_bits:016x}{'0' * 32}{shipment_id.encode().hex()}"
+    return f"e1{time_bits:016x}{'0' * 32}{shipment_id.encode().hex()}"
 
 
 def _read_lines(response: http.client.HTTPResponse, stall_timeout: float) -> Iterator[bytes]:
@@ -67,17 +67,16 @@ def _read_lines(response: http.client.HTTPResponse, stall_timeout: float) -> Ite
 def stream_events(session: Session, request: Request) -> Iterator[dict[str, Any]]:
     """Yield each event of the export once."""
     attempts = session.start_attempts()
-    request = dataclasses.replace(request, headers={"Waybill-Progress": "1"})
+    headers = {"Waybill-Progress": "1", "Waybill-Cursor-Format": "e2"}
+    request = dataclasses.replace(request, headers=headers)
     last_key: tuple[str, str] | None = None
     # Those with last_key. Events that differ only in a key's hidden fields have equal lines.
     last_lines: list[bytes] = []
-    cursor_format = "e1"
     while True:
         repeated_counts = collections.Counter(last_lines)  # A resumed export repeats them.
         try:
             timeout = STALL_TIMEOUT_SECONDS * attempts.timeout_factor
             with session.connections.open_response(attempts.url, request, timeout) as response:
-                response_format = response.headers.get("Waybill-Cursor-Format", "e1")
                 for line in _read_lines(response, attempts.timeout):
                     if repeated_counts and repeated_counts[line] > 0:
                         repeated_counts[line] -= 1
@@ -91,14 +90,13 @@ def stream_events(session: Session, request: Request) -> Iterator[dict[str, Any]
                     if key != last_key:
                         last_key, last_lines = key, []
                     last_lines.append(line)
-                    cursor_format = response_format
                     yield event
                     attempts.record_progress()
             return
         except WaybillError as error:
             attempts.prepare_retry(error)
             if last_key is not None:
-                cursor = _format_cursor(cursor_format, *last_key)
+                cursor = _format_cursor(*last_key)
                 request.parameters = {**request.parameters, "cursor": cursor}
 
 
