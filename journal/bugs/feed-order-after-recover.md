@@ -1,6 +1,10 @@
-# After `recover`, the feed has a shipment's last events out of order
+# After `recover`, the feed had a shipment's last events out of order
 
-- **Found:** By an independent model tester. Timelines and exports are right.
-- **Cause:** The feed sorts a shipment by commit version, and a reinserted row gets a new one, newest entry first.
-- **Open.** Sorting by order version would restore the order, but it changes the meaning of a cursor within a shipment, which 4.0.0 must still continue. No fix has been tried.
-- **Test:** `test_feed_keeps_the_order_of_a_shipment_after_recover`, an expected failure.
+- **Found:** By an independent model tester. Timelines and exports were right.
+- **Symptom:** 12 events, each acknowledged before the next, came as 8, 9, 10, 11, 7, 4, 5, 6, 3, 0, 1, 2.
+- **Cause:** The feed sorts a shipment by commit version, and a reinserted row got a new one, newest entry first.
+- **Fix:** While a shard is restoring, a reinserted event keeps its commit version. No cursor can miss it, because those of earlier epochs get a 410 and the shard opens no window yet. Readers and cursors are unchanged.
+- **Rejected:** Sorting by order version changes the meaning of a cursor within a shipment, which 4.0.0 must continue, and a `reorder` could then move an event across a cursor unnoticed. Inserting the oldest entry first does not order the rows of a merged part, nor those of several replicas.
+- **Test:** `test_feed_keeps_the_order_of_a_shipment_after_recover`. The simulator requires a kept version to be that of an earlier insert of the event.
+- **Cost:** 8 bytes or so for each row of such a write. An erasure still gets a new version, because parts skip the erasures up to a version; it commutes with events. A writer of 4.0.0 ignores the field.
+- **Open:** An event that is inserted again while its shard serves, by `accept-loss`, `quarantine restore` or a late node, is a new change. With its old version, a cursor that is open would miss it.

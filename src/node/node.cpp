@@ -405,14 +405,19 @@ class Node::Implementation {
                {{"shard", shard.GetShardId()}});
       return;
     }
-    shard.Spawn(RestoreShardQuarantine(*context_, shard, coordinators_, MakeRestoreWriter()));
+    shard.Spawn(RestoreShardQuarantine(*context_, shard, coordinators_, MakeRestoreWriter(&shard)));
   }
 
-  RowWriter MakeRestoreWriter() {
-    return [this](ReinsertedRows rows) {
+  // A feed cursor would miss a row that appears below its commit version. None of this epoch can
+  // exist before restoring_shard has reported its restore.
+  RowWriter MakeRestoreWriter(const ShardState* restoring_shard = nullptr) {
+    return [this, restoring_shard](ReinsertedRows rows) {
+      if (restoring_shard == nullptr || restoring_shard->HasRestoredQuarantine()) {
+        rows.commit_versions.clear();
+      }
       return restore_writer_.WriteRows(std::move(rows.bytes), std::move(rows.order_versions),
                                        /*request_digest=*/{}, TimePoint::max(),
-                                       rows.erasure_evidence);
+                                       rows.erasure_evidence, std::move(rows.commit_versions));
     };
   }
 

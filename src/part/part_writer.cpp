@@ -5,7 +5,9 @@
 namespace waybill {
 
 std::string EncodePart(const PartIdentity& identity, std::span<const RowView> rows,
-                       std::span<const uint64_t> order_versions) {
+                       std::span<const uint64_t> order_versions,
+                       std::span<const uint64_t> commit_versions) {
+  WAYBILL_CHECK(commit_versions.empty() || commit_versions.size() == rows.size());
   WAYBILL_CHECK(order_versions.empty() || order_versions.size() == rows.size());
   size_t row_byte_count = 0;
   for (const RowView row : rows) row_byte_count += row.GetBytes().size();
@@ -13,7 +15,7 @@ std::string EncodePart(const PartIdentity& identity, std::span<const RowView> ro
   builder.GetOutput().reserve(row_byte_count + kKiB);
   for (size_t index = 0; index < rows.size(); ++index) {
     builder.AddRow(rows[index],
-                   {identity.commit_version,
+                   {commit_versions.empty() ? identity.commit_version : commit_versions[index],
                     order_versions.empty() ? identity.commit_version : order_versions[index]});
   }
   builder.FinishPart();

@@ -38,6 +38,7 @@ StatusOr<ReinsertedRows> ReadRows(PartSalvager& salvager) {
   ASSIGN_OR_RETURN(rows.bytes, salvager.ReadRows(kBatchBytes));
   for (const RowStamp stamp : salvager.GetStamps()) {
     rows.order_versions.push_back(stamp.order_version);
+    rows.commit_versions.push_back(stamp.commit_version);
   }
   return rows;
 }

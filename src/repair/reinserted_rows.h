@@ -18,6 +18,7 @@ struct ReinsertedRows {
   std::string bytes;                     // Their concatenation.
   std::vector<uint64_t> order_versions;  // Each row keeps its order among equal times.
   proto::ErasureEvidence erasure_evidence = proto::ERASURE_EVIDENCE_CERTAIN;
+  std::vector<uint64_t> commit_versions;  // Empty unless the rows were read from a part.
 
   size_t GetRowCount() const { return order_versions.size(); }
 
@@ -31,7 +32,10 @@ struct ReinsertedRows {
     const ReinsertedRows all_rows = std::exchange(*this, {.erasure_evidence = erasure_evidence});
     const std::vector<RowView> rows = SplitRows(all_rows.bytes);
     for (size_t index = 0; index < rows.size(); ++index) {
-      if (should_keep(index, rows[index])) AddRow(rows[index], all_rows.order_versions[index]);
+      if (!should_keep(index, rows[index])) continue;
+      AddRow(rows[index], all_rows.order_versions[index]);
+      if (!all_rows.commit_versions.empty())
+        commit_versions.push_back(all_rows.commit_versions[index]);
     }
     return rows.size() - GetRowCount();
   }

@@ -101,11 +101,14 @@ void PartitionedBatch::FillRequest(const Piece& piece, HashRange hash_range,
                                    proto::WriteRequest& request) const {
   ToProto(hash_range, request.mutable_hash_range());
   request.clear_order_versions();
+  request.clear_commit_versions();
   request.clear_rows();
   AppendRows(piece, hash_range, *request.mutable_rows());
   if (order_versions_.empty()) return;
-  VisitRowIndexes(piece, hash_range,
-                  [&](uint32_t index) { request.add_order_versions(order_versions_[index]); });
+  VisitRowIndexes(piece, hash_range, [&](uint32_t index) {
+    request.add_order_versions(order_versions_[index]);
+    if (!commit_versions_.empty()) request.add_commit_versions(commit_versions_[index]);
+  });
 }
 
 void PartitionedBatch::AppendRowIndexes(const Piece& piece, HashRange hash_range,

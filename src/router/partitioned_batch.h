@@ -35,6 +35,9 @@ class PartitionedBatch {
   PartitionedBatch& operator=(const PartitionedBatch&) = delete;
   ~PartitionedBatch();
 
+  // As in proto::WriteRequest. Only for a batch with order versions.
+  void SetCommitVersions(std::vector<uint64_t> versions) { commit_versions_ = std::move(versions); }
+
   // shard_index is an index into the topology's shards.
   std::span<const Piece> GetPieces(size_t shard_index) const { return pieces_[shard_index]; }
 
@@ -44,7 +47,7 @@ class PartitionedBatch {
   // These select the piece's rows in hash_range, so a piece is still usable after a shard split.
   bool HasRows(const Piece& piece, HashRange hash_range) const;
   void AppendRows(const Piece& piece, HashRange hash_range, std::string& output) const;
-  // Replaces the range, the rows and the order versions of request.
+  // Replaces the range, the rows and their versions in request.
   void FillRequest(const Piece& piece, HashRange hash_range, proto::WriteRequest& request) const;
   // Appends the rows' indexes within the batch.
   void AppendRowIndexes(const Piece& piece, HashRange hash_range,
@@ -59,6 +62,7 @@ class PartitionedBatch {
   std::string bytes_;
   std::vector<RowView> rows_;
   std::vector<uint64_t> order_versions_;
+  std::vector<uint64_t> commit_versions_;
   std::vector<uint32_t> next_row_indexes_;  // For each row, the next one of its piece.
   std::vector<absl::InlinedVector<Piece, 1>> pieces_;
 };

@@ -119,7 +119,8 @@ WriteRouter::WriteRouter(Runtime& runtime, RpcClient& rpc, TopologyWatcher& topo
 
 Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t> order_versions,
                                          std::optional<uint64_t> request_digest, TimePoint deadline,
-                                         proto::ErasureEvidence erasure_evidence) {
+                                         proto::ErasureEvidence erasure_evidence,
+                                         std::vector<uint64_t> commit_versions) {
   if (rows.empty()) co_return WriteResult();
   Clock& clock = runtime_.clock;
   BatchWrite batch{.topology = topology_.GetTopology(),
@@ -135,6 +136,7 @@ Task<WriteResult> WriteRouter::WriteRows(std::string rows, std::vector<uint64_t>
                          !request_.is_background() && last_write_time_ >= idle_end_time_;
   batch.rows = co_await PartitionRows(runtime_.workers, std::move(rows), std::move(order_versions),
                                       batch.topology);
+  batch.rows->SetCommitVersions(std::move(commit_versions));
   if (batch.rows->GetRowCount() < kMaxLingeringRowCount) co_await LingerIfBusy();
   batch.is_live = !IsLateBatch(*batch.rows);
   batch.start_time = clock.GetTime();

@@ -24,13 +24,14 @@ class WriteRouter {
   WriteRouter(Runtime& runtime, RpcClient& rpc, TopologyWatcher& topology,
               const ClusterClock* cluster_clock = nullptr, RelayOptions relay_options = {});
 
-  // order_versions and erasure_evidence are as in proto::WriteRequest. Calls with the same rows and
-  // the same request_digest, on any node and within a minute, count as attempts of one write. No
-  // attempt outlasts deadline.
+  // order_versions, erasure_evidence and commit_versions are as in proto::WriteRequest. Calls with
+  // the same rows and the same request_digest, on any node and within a minute, count as attempts
+  // of one write. No attempt outlasts deadline.
   Task<WriteResult> WriteRows(std::string rows, std::vector<uint64_t> order_versions = {},
                               std::optional<uint64_t> request_digest = {},
                               TimePoint deadline = TimePoint::max(),
-                              proto::ErasureEvidence erasure_evidence = {});
+                              proto::ErasureEvidence erasure_evidence = {},
+                              std::vector<uint64_t> commit_versions = {});
   NodeId GetKnownWriter(const proto::Shard& shard) const { return sender_.GetKnownWriter(shard); }
   // Sets WriteRequest::is_restore in all later requests.
   void MarkAsRestoring() { request_.set_is_restore(true); }

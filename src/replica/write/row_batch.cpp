@@ -113,6 +113,23 @@ std::optional<uint64_t> RowBatch::FindOrderVersion(RowView row) const {
       ->second;
 }
 
+Status RowBatch::KeepCommitVersions(std::span<const uint64_t> versions) {
+  if (versions.size() != order_versions_.size()) {
+    return MakeError(StatusCode::kInvalidArgument, "{} order_versions have {} commit_versions",
+                     order_versions_.size(), versions.size());
+  }
+  commit_versions_.assign(versions.begin(), versions.end());
+  return OkStatus();
+}
+
+std::optional<uint64_t> RowBatch::FindCommitVersion(RowView row) const {
+  // A part skips the erasures up to its erasure_version, so each must get a higher version.
+  if (commit_versions_.empty() || IsErasureRow(row)) return std::nullopt;
+  const auto element =
+      std::ranges::lower_bound(order_versions_, std::pair(row.GetBytes().data(), uint64_t{0}));
+  return commit_versions_[element - order_versions_.begin()];
+}
+
 bool RowBatch::HasRowWithin(const ManifestEntry& entry) const {
   return std::ranges::any_of(rows_, [&](RowView row) {
     return entry.part.time_range.Contains(row.GetTime()) &&
@@ -285,8 +302,17 @@ StatusOr<GroupPart> BuildGroupPart(const PartIdentity& identity,
   group.commit_version = IsClockOrder(last_version) ? identity.commit_version : last_version;
   PartIdentity final_identity = identity;
   final_identity.commit_version = group.commit_version;
-  ASSIGN_OR_RETURN(group.part,
-                   Part::OpenFromMemory(EncodePart(final_identity, rows, order_versions)));
+  std::vector<uint64_t> commit_versions;
+  if (std::ranges::any_of(batches, &RowBatch::HasCommitVersions)) {
+    for (const SortKey& key : keys) {
+      const std::optional<uint64_t> version = batches[key.batch_index]->FindCommitVersion(key.row);
+      // Every feed window of this epoch covers the versions of the earlier ones.
+      const bool is_kept = version && GetEpoch(*version) < GetEpoch(identity.id.incarnation);
+      commit_versions.push_back(is_kept ? *version : group.commit_version);
+    }
+  }
+  ASSIGN_OR_RETURN(group.part, Part::OpenFromMemory(EncodePart(final_identity, rows, order_versions,
+                                                               commit_versions)));
   return group;
 }
 

@@ -49,6 +49,11 @@ class RowBatch {
   std::span<const uint64_t> GetDigests() const { return digests_; }  // Of GetRows().
   // Empty for a new row. row is one of GetRows().
   std::optional<uint64_t> FindOrderVersion(RowView row) const;
+  // versions is as in proto::WriteRequest. Fails unless the batch has as many order versions.
+  Status KeepCommitVersions(std::span<const uint64_t> versions);
+  bool HasCommitVersions() const { return !commit_versions_.empty(); }
+  // Empty for a row that gets the version of its commit. row is one of GetRows().
+  std::optional<uint64_t> FindCommitVersion(RowView row) const;
   // Of all input rows.
   int64_t GetMinTime() const { return keys_.empty() ? TimeRange().last : keys_.front().time_us; }
   // Hulls of the rows that were found in stored parts. Empty if there are none.
@@ -96,7 +101,8 @@ class RowBatch {
   std::vector<RowView> rows_;
   std::vector<uint64_t> digests_;
   std::vector<std::pair<const char*, uint64_t>> order_versions_;  // By the address of the row.
-  std::vector<RowKey> keys_;  // Sorted by time. It keeps the keys of removed rows.
+  std::vector<uint64_t> commit_versions_;  // In the order of order_versions_.
+  std::vector<RowKey> keys_;               // Sorted by time. It keeps the keys of removed rows.
   mutable std::shared_ptr<const ErasureSet> erasures_;  // Of rows_. CoversRowOf builds it.
   HashRange stored_hash_range_ = HashRange::MakeEmpty();
   TimeRange stored_time_range_ = TimeRange::MakeEmpty();

@@ -174,6 +174,9 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
       is_small ? parse()
                : co_await RunOnWorker(context_.runtime.workers, Lane::kCompute, std::move(parse)));
 
+  if (const auto& versions = request.commit_versions(); !versions.empty() && state_.IsRestoring()) {
+    CO_RETURN_IF_ERROR(batch->KeepCommitVersions({versions.data(), size_t(versions.size())}));
+  }
   batch->erasure_evidence = request.erasure_evidence();
   if (request.has_erasure_check_version() ||
       batch->erasure_evidence != proto::ERASURE_EVIDENCE_CERTAIN) {

@@ -42,8 +42,9 @@ struct ModelEvent {
   std::set<int64_t> reorder_versions;  // Of the committed kReorder rows that name it.
   // Every order version with which it has committed. A reorder may lower it to one of them.
   std::set<uint64_t> order_versions;
-  // Its order version in each insert part. ManifestChecker::HasAttempt fills it.
+  // Its order version in each insert part. ManifestChecker::LoadAttempts fills it.
   std::set<std::pair<uint64_t, PartId>> attempts;
+  std::set<uint64_t> commit_versions;         // In those parts, and in the committed ones.
   std::set<uint64_t> earlier_epoch_versions;  // Those from before the last recovery.
   // Above those of the shipment's events that were acknowledged before it was created.
   int64_t min_order_version = 0;

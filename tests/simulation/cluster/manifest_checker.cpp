@@ -282,6 +282,11 @@ bool ManifestChecker::HasAttempt(const ModelEvent& event, uint64_t order_version
     return attempt.first == order_version && attempt.second != excluded_id;
   };
   if (std::ranges::any_of(event.attempts, is_match)) return true;
+  LoadAttempts();
+  return std::ranges::any_of(event.attempts, is_match);
+}
+
+void ManifestChecker::LoadAttempts() {
   for (const Server* node : cluster_.GetNodes()) {
     const SimulatedDisk& disk = node->process.GetDisk();
     for (const DurableParts& parts : {FindDurableParts(disk), FindQuarantinedParts(disk)}) {
@@ -295,14 +300,17 @@ bool ManifestChecker::HasAttempt(const ModelEvent& event, uint64_t order_version
     if (!part.ok()) continue;
     const auto add_row = [this, id = (*part)->GetInfo().id](const StampedRow& row) {
       ModelEvent* const attempted = model_.FindEvent(row);
-      if (attempted != nullptr) attempted->attempts.emplace(row.stamp.order_version, id);
+      if (attempted == nullptr) return true;
+      attempted->attempts.emplace(row.stamp.order_version, id);
+      if (GetEpoch(row.stamp.commit_version) >= GetEpoch(id.incarnation)) {
+        attempted->commit_versions.insert(row.stamp.commit_version);
+      }
       return true;
     };
     const VisiblePart visible_part{*part, HashRange{}};
     PartId failed_part;
     ScanParts({&visible_part, 1}, {}, std::nullopt, add_row, failed_part).IgnoreError();
   }
-  return std::ranges::any_of(event.attempts, is_match);
 }
 
 void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, ModelEvent& event) {
@@ -320,10 +328,18 @@ void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, Mod
         stamp.order_version <= stamp.commit_version ||
         (has_order_stamps_ && (IsClockOrder(stamp.order_version) ||
                                HasAttempt(event, stamp.order_version, entry.part.id)));
+    // A recovery keeps the commit version that the event had in an insert of an earlier epoch.
+    const auto is_earlier_version = [&] {
+      if (!event.commit_versions.contains(stamp.commit_version)) LoadAttempts();
+      return !IsErasureRow(event.GetRow()) &&
+             (stamp == RowStamp{} || event.commit_versions.contains(stamp.commit_version));
+    };
     is_valid = is_in_order && !IsClockOrder(stamp.commit_version) && is_below_later_rows &&
-               std::ranges::all_of(
-                   model_.ListLaterCommits(event.GetRow().GetShipmentId(), stamp.commit_version),
-                   is_in_part);
+               (GetEpoch(stamp.commit_version) < GetEpoch(entry.part.id.incarnation)
+                    ? is_earlier_version()
+                    : std::ranges::all_of(model_.ListLaterCommits(event.GetRow().GetShipmentId(),
+                                                                  stamp.commit_version),
+                                          is_in_part));
     model_.SetStamp(event, stamp);
   } else if (IsLowerOrder(stamp.order_version, event.stored_stamp.order_version)) {
     is_valid = stamp.commit_version == event.stamp.commit_version &&
@@ -355,7 +371,7 @@ void ManifestChecker::ApplyReorder(const Erasure& reorder) {
   if (event != nullptr && event->reorder_versions.contains(version)) return;
   // Any attempt from before a recovery may have committed in the lost log.
   const auto may_take_attempt = [&] {
-    return GetEpoch(event->stamp.commit_version) > 1 &&
+    return GetEpoch(log_index_) > 1 &&
            !event->earlier_epoch_versions.contains(event->stored_stamp.order_version) &&
            version >= event->min_order_version && HasAttempt(*event, version);
   };

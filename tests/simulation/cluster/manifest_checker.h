@@ -133,6 +133,8 @@ class ManifestChecker {
   // Whether a part that was replicated, or that a node has or has quarantined, gives event
   // order_version.
   bool HasAttempt(const ModelEvent& event, uint64_t order_version, PartId excluded_id = {});
+  // Adds the stamps of the insert parts on all disks to their events.
+  void LoadAttempts();
   void CheckStamp(const ManifestEntry& entry, RowStamp stamp, ModelEvent& event);
   // The reinsertion of a failed attempt must cover no event that was written after that attempt.
   void CheckFirstErasureCommit(const ModelEvent& erasure);
@@ -181,7 +183,7 @@ class ManifestChecker {
   EventModel& model_;
   Verdict& verdict_;
   Observers observers_;
-  std::set<std::string, std::less<>> attempted_parts_;  // HasAttempt decodes and removes them.
+  std::set<std::string, std::less<>> attempted_parts_;  // LoadAttempts decodes and removes them.
   std::map<NodeId, Server*> nodes_;
   ShardModelMap shards_;
   std::set<ReplicaId> used_replica_ids_;        // In this epoch.
