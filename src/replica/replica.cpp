@@ -5,6 +5,7 @@
 
 #include "manifest/pending_parts.h"
 #include "replica/erasure_loader.h"
+#include "replica/write/erased_row_check.h"
 
 namespace waybill {
 namespace {
@@ -262,6 +263,8 @@ Task<Status> Replica::FillResponse(proto::ReplicateRequest request, proto::HoldR
 Task<Status> Replica::FillResponse(proto::ConfirmRowsRequest request,
                                    proto::HoldResponse& response) {
   const Status status = co_await FillVote(writer_.WaitUntilRowsHeld(request), response);
+  response.set_may_have_later_erasures(request.should_report_erasures() &&
+                                       MayHaveLaterErasures(state_, request.version()));
   for (const uint64_t write_id : request.further_write_ids()) {
     response.add_further_inserted_counts(GetReceipts().FindReceipt(write_id).inserted_count);
   }

@@ -24,4 +24,18 @@ inline Status DropErasedRows(const ShardState& state, RowBatch& batch) {
   return OkStatus();
 }
 
+// Whether the replica has a part with erasures that may have committed after version.
+inline bool MayHaveLaterErasures(const ShardState& state, LogIndex version) {
+  const auto is_undecided = [](const auto& element) {
+    return element.second.state == UnlistedPart::State::kPendingInsert &&
+           HasErasureRows(element.second.entry.part);
+  };
+  const auto is_later = [&](PartId id) {
+    return state.GetIndex().FindPart(id)->entry.insert_versions.last > version;
+  };
+  return std::ranges::any_of(state.GetUnlistedParts(), is_undecided) ||
+         (state.GetVersion() > version &&
+          std::ranges::any_of(state.GetErasureIndex().ListPartIds(), is_later));
+}
+
 }  // namespace waybill

@@ -197,7 +197,10 @@ void RowBatch::RemoveErasedRows(const PartErasures& erasures) {
     rows_[kept_count] = rows_[index];
     digests_[kept_count++] = digests_[index];
   }
-  if (kept_count == rows_.size()) return;
+  // A new erasure may also cover a row that an earlier check has found stored.
+  const uint64_t version = erasures.set == nullptr ? 0 : erasures.set->GetVersion();
+  const bool has_new_erasures = std::exchange(counted_erasure_version_, version) != version;
+  if (kept_count == rows_.size() && (!has_new_erasures || stored_hash_range_.IsEmpty())) return;
   rows_.resize(kept_count);
   digests_.resize(kept_count);
   for (Segment& segment : segments_) segment.erased_row_count = 0;

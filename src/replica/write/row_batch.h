@@ -104,6 +104,7 @@ class RowBatch {
   std::vector<uint64_t> commit_versions_;  // In the order of order_versions_.
   std::vector<RowKey> keys_;               // Sorted by time. It keeps the keys of removed rows.
   mutable std::shared_ptr<const ErasureSet> erasures_;  // Of rows_. CoversRowOf builds it.
+  uint64_t counted_erasure_version_ = 0;  // Of the last set that RemoveErasedRows was given.
   HashRange stored_hash_range_ = HashRange::MakeEmpty();
   TimeRange stored_time_range_ = TimeRange::MakeEmpty();
 };

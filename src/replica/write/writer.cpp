@@ -6,7 +6,9 @@
 
 #include "event/expiry.h"
 #include "manifest/holder_digest.h"
+#include "manifest/quorum.h"
 #include "manifest/retention.h"
+#include "replica/write/erased_row_check.h"
 
 namespace waybill {
 namespace {
@@ -65,6 +67,7 @@ Writer::Writer(NodeContext& context, ShardState& state, CoordinatorSession& sess
                PeerGroup& peers, Reconciler& reconciler)
     : context_(context),
       state_(state),
+      session_(session),
       peers_(peers),
       checker_(context, state, peers, reconciler),
       committer_(context, state, session, peers, checker_),
@@ -216,7 +219,12 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
   const bool has_committed = std::ranges::max(*inserted_counts) > 0;
   // Erased rows need no holder, but a shard without a quorum acknowledges nothing.
   if (!has_committed || !batch->GetStoredHashRange().IsEmpty()) {
-    CO_ASSIGN_OR_RETURN(receipts, co_await ConfirmDuplicates(*batch, checked_version));
+    CO_ASSIGN_OR_RETURN(Confirmation confirmation,
+                        co_await ConfirmDuplicates(*batch, checked_version));
+    receipts = std::move(confirmation.receipts);
+    if (confirmation.may_have_later_erasures) {
+      CO_RETURN_IF_ERROR(co_await RecountErasedRows(*batch, arrival_time));
+    }
     CO_RETURN_IF_ERROR(CheckNoLossSince(state_, first_checked_version));
   }
   // The reply to a commit brings the cutoff. Without one, only a recent sync does.
@@ -300,10 +308,15 @@ Status Writer::CheckCutoff(const RowBatch& batch) const {
 }
 
 // The part that holds a duplicate had two holders when it committed, but may have lost one since.
-Task<StatusOr<std::vector<WriteReceipts::Lookup>>> Writer::ConfirmDuplicates(const RowBatch& batch,
-                                                                             LogIndex version) {
+Task<StatusOr<Writer::Confirmation>> Writer::ConfirmDuplicates(const RowBatch& batch,
+                                                               LogIndex version) {
   proto::ConfirmRowsRequest request;
   request.set_version(version);
+  // A commit would have shown that another writer has stored an erasure. Otherwise one of that
+  // erasure's two holders is among the two voters.
+  request.set_should_report_erasures(batch.GetRows().empty() &&
+                                     !batch.GetStoredHashRange().IsEmpty() &&
+                                     context_.topology->HasFeature(kErasureFeature));
   request.set_write_id(batch.GetSegments().front().write_id);
   for (const RowBatch::Segment& segment : batch.GetSegments().subspan(1)) {
     request.add_further_write_ids(segment.write_id);
@@ -317,16 +330,18 @@ Task<StatusOr<std::vector<WriteReceipts::Lookup>>> Writer::ConfirmDuplicates(con
     }
   }
   // A vote may outlive this call.
-  const auto receipts =
-      std::make_shared<std::vector<WriteReceipts::Lookup>>(batch.GetSegments().size());
-  const auto record_receipt = [receipts](const proto::HoldResponse& response) {
-    if (size_t(response.further_inserted_counts_size()) + 1 != receipts->size()) return;
+  const auto confirmation = std::make_shared<Confirmation>();
+  confirmation->receipts.resize(batch.GetSegments().size());
+  const auto record_receipt = [confirmation](const proto::HoldResponse& response) {
+    confirmation->may_have_later_erasures |= response.may_have_later_erasures();
+    std::vector<WriteReceipts::Lookup>& receipts = confirmation->receipts;
+    if (size_t(response.further_inserted_counts_size()) + 1 != receipts.size()) return;
     // Only a holder is known to have seen the commits up to version.
     const uint64_t history_us = response.is_holder() ? response.receipt_history_us() : 0;
     const Duration history = std::min<uint64_t>(history_us, Duration::max() / 1us) * 1us;
-    receipts->front().Merge({response.inserted_count(), history});
+    receipts.front().Merge({response.inserted_count(), history});
     for (int index = 0; index < response.further_inserted_counts_size(); ++index) {
-      (*receipts)[index + 1].Merge({response.further_inserted_counts(index), history});
+      receipts[index + 1].Merge({response.further_inserted_counts(index), history});
     }
   };
   HolderPoll poll(context_.runtime.clock, tasks_);
@@ -339,16 +354,36 @@ Task<StatusOr<std::vector<WriteReceipts::Lookup>>> Writer::ConfirmDuplicates(con
   if (co_await poll.WaitForQuorum(context_.GetTime() + kCommitTimeout,
                                   std::bind_front(&PeerGroup::NeedsAnotherRack, &peers_))) {
     // After restarts, only the slowest replica may know of an earlier attempt.
-    const Duration history =
-        std::max(receipts->front().history, committer_.GetReceipts().FindReceipt(0).history);
+    const Duration history = std::max(confirmation->receipts.front().history,
+                                      committer_.GetReceipts().FindReceipt(0).history);
     if (history < WriteReceipts::kGenerationDuration &&
         context_.topology->HasFeature(kReceiptHistoryFeature)) {
       co_await poll.WaitForAllVotes(context_.GetTime() + kReceiptTimeout);
     }
-    co_return *receipts;
+    if (request.should_report_erasures()) {
+      const proto::Shard* const shard = context_.topology->FindShard(state_.GetShardId());
+      const bool may_miss_holders =
+          shard == nullptr || size_t(shard->replicas_size()) > kReplicasPerShard;
+      confirmation->may_have_later_erasures |=
+          may_miss_holders || MayHaveLaterErasures(state_, version);
+    }
+    co_return *confirmation;
   }
   co_return MakeError(StatusCode::kUnavailable,
                       "fewer than two replicas of shard {} hold the events that were sent before",
+                      state_.GetShardId());
+}
+
+Task<Status> Writer::RecountErasedRows(RowBatch& batch, TimePoint arrival_time) {
+  // On a coarse clock, a sync with the timestamp arrival_time may have preceded the request.
+  const TimePoint min_time = arrival_time + 1ns;
+  session_.RequestCurrentTime(min_time);
+  const bool is_counted = co_await state_.GetChangeSignal().WaitUntil(
+      context_.runtime.clock, context_.GetTime() + kMaxCutoffAge,
+      [&] { return state_.GetFreshTime() >= min_time && DropErasedRows(state_, batch).ok(); });
+  if (is_counted) co_return OkStatus();
+  co_return MakeError(StatusCode::kUnavailable,
+                      "the writer of shard {} cannot confirm that it has every erasure",
                       state_.GetShardId());
 }
 

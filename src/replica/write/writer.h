@@ -36,15 +36,21 @@ class Writer {
   // Returns WriteResponse::is_idle.
   bool RecordWrites(size_t write_count);
   Status CheckCutoff(const RowBatch& batch) const;
-  // Resolves to what the confirming peers know of an earlier attempt at each segment.
-  Task<StatusOr<std::vector<WriteReceipts::Lookup>>> ConfirmDuplicates(const RowBatch& batch,
-                                                                       LogIndex version);
+  // What the confirming replicas know.
+  struct Confirmation {
+    std::vector<WriteReceipts::Lookup> receipts;  // Of an earlier attempt at each segment.
+    bool may_have_later_erasures = false;         // Only for a batch without a row to commit.
+  };
+  Task<StatusOr<Confirmation>> ConfirmDuplicates(const RowBatch& batch, LogIndex version);
+  // Counts the rows of batch that any erasure from before arrival_time covers.
+  Task<Status> RecountErasedRows(RowBatch& batch, TimePoint arrival_time);
   // receipt is what the peers know.
   void FillCounts(const RowBatch::Segment& segment, uint64_t inserted_count,
                   WriteReceipts::Lookup receipt, proto::WriteResponse& response);
 
   NodeContext& context_;
   ShardState& state_;
+  CoordinatorSession& session_;
   PeerGroup& peers_;
   DuplicateChecker checker_;
   GroupCommitter committer_;

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "event/erasure.h"
 #include "part/row_order.h"
 #include "unit/replica/test_rows.h"
 
@@ -116,6 +117,18 @@ TEST(RowBatchTest, NeverSkipsAMissingPartThatMayHoldARow) {
   ListPart(index, 1, {10, 20}).stored = nullptr;
   EXPECT_EQ(MakeBatch({15})->SelectCandidates(index, 0).status().code(), StatusCode::kUnavailable);
   EXPECT_TRUE(MakeBatch({5, 25})->SelectCandidates(index, 0).ok());
+}
+
+TEST(RowBatchTest, CountsAnErasureOfARowThatAnEarlierCheckHasFoundStored) {
+  const auto batch = MakeBatch({1, 2});
+  std::string erasure_row;
+  AppendErasureRow(Erasure::MakeRetraction(batch->GetRows()[0]), erasure_row);
+  ErasureRun::Builder builder;
+  builder.AddRow({RowView(erasure_row.data()), {.commit_version = 5}});
+  batch->RemoveRows(std::vector<uint32_t>{0});
+  batch->RemoveErasedRows({.set = std::make_shared<ErasureSet>(std::vector{builder.FinishRun()})});
+  EXPECT_THAT(batch->GetRows(), SizeIs(1));
+  EXPECT_EQ(batch->GetSegments()[0].erased_row_count, 1);
 }
 
 TEST(RowBatchTest, CountsARowThatTwoBatchesShareForTheFirst) {
