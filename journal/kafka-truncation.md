@@ -35,3 +35,11 @@ stores no event twice. The library's automatic commit is off, so the command cho
 - A rebalance no longer commits first, so the next owner repeats about a second of records.
 - If compaction removes the record before the committed offset, the partition is sent again.
 - With `auto.offset.reset=latest`, an offset that is out of range now leads to the earliest record, not past the unread ones.
+
+One million events from the mock cluster into a mock server, three runs each, alternately. Both builds were at -O1, and the load average was above 100.
+
+| | before | now |
+|---|---|---|
+| from the first request to the last | 1.4 to 1.9 s | 1.7 to 2.3 s |
+| to the last commit | 1.8 to 2.9 s | 3.7 to 3.9 s |
+| CPU time | 1.6 to 2.0 s | 2.4 to 3.5 s |

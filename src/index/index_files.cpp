@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "event/erasure.h"
+#include "part/part_merger.h"
 #include "storage/file_operations.h"
 #include "storage/file_removal.h"
 #include "storage/layout.h"
@@ -54,7 +56,14 @@ struct RunJob {
     RETURN_IF_ERROR(guard->CheckPaths());
     RETURN_IF_ERROR(file_system.CreateDirectories(directory));
     ASSIGN_OR_RETURN(auto file, file_system.OpenFile(GetPath(), OpenMode::kTruncate));
-    builder.emplace(std::move(sources), kind->CreateFilter(input.kept_parts),
+    ValueFilter filter = kind->CreateFilter(input.kept_parts);
+    if (input.extra_filter) {
+      filter = [first = input.extra_filter, second = std::move(filter)](auto& values) {
+        first(values);
+        second(values);
+      };
+    }
+    builder.emplace(std::move(sources), std::move(filter),
                     IndexRunWriter(std::move(file), kind->GetValueSize()));
     return OkStatus();
   }
@@ -105,9 +114,34 @@ Task<StatusOr<BuiltRun>> IndexFiles::BuildRun(RunInput input, std::optional<Part
     failed_part = job->failed_part;
     CO_RETURN_IF_ERROR(run.status());
     if (*run != nullptr) co_return BuiltRun{job->input.number, *run};
+    ++step_count_;
     co_await pacer_(job->cost);
     CO_RETURN_IF_ERROR(check_space_(0));
   }
+}
+
+Task<bool> IndexFiles::MayHaveShipments(std::shared_ptr<const Part> part,
+                                        std::span<const uint64_t> hashes) {
+  // Beyond it, indexing the part again costs about as much as the searches.
+  constexpr ptrdiff_t kMaxSearchCount = 1024;
+  constexpr uint64_t kCostPerSearch = 32 * kKiB;
+  const HashRange range = part->GetInfo().hash_range;
+  const auto begin = std::ranges::lower_bound(hashes, range.first);
+  const auto end = std::ranges::upper_bound(hashes, range.last);
+  if (begin == end || end - begin > kMaxSearchCount) co_return begin != end;
+  auto search = [visible = VisiblePart{std::move(part), range}, hashes = std::vector(begin, end)] {
+    return std::ranges::any_of(hashes, [&](uint64_t hash) {
+      bool has_row = false;
+      const auto visit_row = [&](RowView row) { return !(has_row = row.GetTime() != kErasureTime); };
+      PartId failed_part;
+      return !ScanParts({&visible, 1}, {hash, hash}, std::nullopt, visit_row, failed_part).ok() ||
+             has_row;
+    });
+  };
+  const bool has_row = co_await RunOnWorker(runtime_.workers, Lane::kBackground, std::move(search));
+  ++step_count_;
+  co_await pacer_(kCostPerSearch * uint64_t(end - begin));
+  co_return has_row;
 }
 
 Task<Status> IndexFiles::StoreCatalog(IndexCatalog catalog) {

@@ -24,6 +24,7 @@ struct RunInput {
   std::vector<std::shared_ptr<const IndexRun>> runs;
   std::vector<IndexedPart> kept_parts;  // For IndexKind::CreateFilter.
   uint64_t max_resident_bytes = 0;      // As in IndexRun::Open.
+  ValueFilter extra_filter;             // If it is set, it precedes that of the kind.
 };
 
 struct BuiltRun {
@@ -56,6 +57,10 @@ class IndexFiles {
   Status CheckRunFits(const RunInput& input) const;
   // Sets failed_part if one of input.parts cannot be read. Fails as soon as space is short.
   Task<StatusOr<BuiltRun>> BuildRun(RunInput input, std::optional<PartId>& failed_part);
+  // Returns false only if part has no row with one of the sorted hashes.
+  Task<bool> MayHaveShipments(std::shared_ptr<const Part> part, std::span<const uint64_t> hashes);
+  // Rises with the progress of those two methods.
+  uint64_t GetStepCount() const { return step_count_; }
   // Sets the definition.
   Task<Status> StoreCatalog(IndexCatalog catalog);
   // First waits for the readers of retired_runs. Without kept_runs, it removes the directory.
@@ -69,6 +74,7 @@ class IndexFiles {
   std::string directory_;
   std::shared_ptr<const IndexKind> kind_;
   Pacer pacer_;
+  uint64_t step_count_ = 0;
 };
 
 // Removes the other files of directory. Without kept_names, it removes the directory too.

@@ -139,6 +139,48 @@ Task<Status> LocalIndex::Compact(bool has_backlog) {
   co_return status;
 }
 
+Task<Status> LocalIndex::RemoveShipments(
+    std::function<bool(uint64_t hash)> is_removed,
+    std::function<std::shared_ptr<const Part>(PartId)> find_part) {
+  RemoveParts([&](PartId id) { return find_part(id) != nullptr; });
+  ++reset_count_;
+  if (runs_ == nullptr || parts_.empty()) co_return co_await Clear();
+  const auto removed_hashes = std::make_shared<std::set<uint64_t>>();
+  RunInput input{.number = ++last_run_number_,
+                 .runs = *runs_,
+                 .kept_parts = ListParts(/*includes_pending=*/true)};
+  input.extra_filter = [removed_hashes, is_removed](std::vector<IndexValue>& values) {
+    std::erase_if(values, [&](const IndexValue& value) {
+      if (!is_removed(value.hash)) return false;
+      removed_hashes->insert(+value.hash);
+      return true;
+    });
+  };
+  uint64_t row_count = 0;
+  for (const IndexedPart& part : input.kept_parts) row_count += part.row_count;
+  std::optional<PartId> failed_part;
+  const StatusOr<BuiltRun> run = co_await files_.BuildRun(std::move(input), failed_part);
+  if (!run.ok()) {
+    LogWarning("rebuilding an index that cannot be rewritten without the erased values",
+               {{"path", files_.GetDirectory()}, {"error", run.status()}});
+    co_return co_await Clear();
+  }
+  if (!removed_hashes->empty()) {
+    const std::vector hashes(removed_hashes->begin(), removed_hashes->end());
+    std::set<PartId> unaffected_ids;  // A merge's output from now on is not among them.
+    for (const IndexedPart& indexed : ListParts(/*includes_pending=*/true)) {
+      std::shared_ptr<const Part> part = find_part(indexed.id);
+      if (part != nullptr && !co_await files_.MayHaveShipments(std::move(part), hashes)) {
+        unaffected_ids.insert(indexed.id);
+      }
+    }
+    RemoveParts([&](PartId id) { return unaffected_ids.contains(id); });
+    ++reset_count_;
+  }
+  ReplaceRuns(0, &*run, row_count);
+  co_return co_await StoreChanges();
+}
+
 Task<Status> LocalIndex::Clear() {
   ForgetAllParts();
   ReplaceRuns(0, nullptr, 0);

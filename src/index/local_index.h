@@ -33,9 +33,10 @@ class LocalIndex {
   const IndexedPart* FindPart(const PartInfo& info) const;
   // Changes whenever a part may have become covered by new postings.
   uint64_t GetGeneration() const { return generation_; }
-  // Changes whenever the index starts empty.
+  // Changes whenever a live part may have lost its coverage, as when the index starts empty.
   uint64_t GetResetCount() const { return reset_count_; }
   uint64_t GetByteCount() const;
+  uint64_t GetStepCount() const { return files_.GetStepCount(); }
 
   // For a kind whose postings do not name parts. outputs, whose rows are all in inputs, need only
   // the postings of the uncovered inputs, which stay pinned until AddParts has them.
@@ -52,6 +53,11 @@ class LocalIndex {
   // Does what is due: starts empty after damage, merges runs, stores the catalog, and removes
   // obsolete files. While has_backlog, more runs remain, which saves rewriting them for each batch.
   Task<Status> Compact(bool has_backlog);
+  // For a kind whose values have a shipment's hash. Rewrites the files without the postings of the
+  // shipments that is_removed selects, on a worker. Forgets the parts that still have one of those,
+  // and any for which find_part returns null. If the rewrite fails, it starts empty.
+  Task<Status> RemoveShipments(std::function<bool(uint64_t hash)> is_removed,
+                               std::function<std::shared_ptr<const Part>(PartId)> find_part);
   // Starts empty, and removes all files. It may precede Load, or follow a cancelled call.
   Task<Status> Clear();
 

@@ -130,13 +130,21 @@ Task<StatusOr<proto::PurgeErasedRowsResponse>> ErasurePurgeService::HandlePurge(
 }
 
 Task<> ErasurePurgeService::RunJob(std::shared_ptr<Job> job) {
+  const ErasureVersions purged_versions = live_part_versions_;
   Status status = co_await WaitForManifests(*job);
   if (status.ok()) status = co_await WaitForUnlistedParts(*job);
   ErasureVersions versions;  // Later erasures must not prolong the job.
   if (status.ok() && job->request.should_remove_copies()) {
     status = co_await RemoveCopies(*job);
+    if (status.ok()) status = co_await PurgeIndexes(*job, purged_versions);
   } else if (status.ok()) {
     status = co_await RepeatStep(*job, [&] { return PurgeLiveParts(versions); });
+    if (status.ok()) {
+      for (auto& [shard_id, version] : versions) {
+        version = std::max(version, live_part_versions_[shard_id]);
+      }
+      live_part_versions_ = std::move(versions);
+    }
   }
   if (status.ok()) job->progress.clear_activity();
   job->finished.NotifyAll();
@@ -222,6 +230,14 @@ Task<Status> ErasurePurgeService::PurgeShard(ShardId shard_id, ErasureVersions& 
   CO_ASSIGN_OR_RETURN(const size_t part_count,
                       co_await replica->GetMerger().PurgeErasedRows(version));
   co_return MakeWaitError(part_count, fmt::format("parts of shard {} wait for a merge", shard_id));
+}
+
+// A rewrite of an index takes long, so a node with the same shards and erasures repeats none.
+Task<Status> ErasurePurgeService::PurgeIndexes(Job& job, const ErasureVersions& versions) {
+  const bool is_seeding = std::ranges::any_of(replicas_.ListStates(), &ShardState::IsSeeding);
+  if (std::exchange(index_versions_, versions) != versions || is_seeding) ++index_purge_number_;
+  const uint64_t purge_number = index_purge_number_;
+  co_return co_await RepeatCheck(job, [&] { return replicas_.RemoveErasedValues(purge_number); });
 }
 
 Task<Status> ErasurePurgeService::RemoveCopies(Job& job) {

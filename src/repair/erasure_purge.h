@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "proto/changes.pb.h"
 #include "replica/replica_set.h"
@@ -50,6 +51,8 @@ class ErasurePurgeService {
   // Only a shard's merger rewrites parts, and a peer's job may have started after more erasures.
   // So the passes continue until every node has finished, which starts the removal of copies.
   Task<> PurgeForPeers(const Job& job);
+  // versions are those of the live parts before the job's wait for the unlisted ones.
+  Task<Status> PurgeIndexes(Job& job, const ErasureVersions& versions);
   Task<Status> RemoveCopies(Job& job);
   Task<Status> PurgeQuarantine(Job& job);
 
@@ -57,6 +60,9 @@ class ErasurePurgeService {
   Router& router_;
   NodeContext* context_ = nullptr;
   std::deque<std::shared_ptr<Job>> jobs_;  // Oldest first.
+  ErasureVersions live_part_versions_;  // Of the last first stage that has succeeded.
+  std::optional<ErasureVersions> index_versions_;  // Of index_purge_number_.
+  uint64_t index_purge_number_ = 0;
   bool is_purging_quarantine_ = false;
   TaskScope tasks_;
 };

@@ -59,6 +59,10 @@ class ReplicaSet : public SnapshotProvider {
   StatusOr<std::vector<VisiblePart>> SelectListedParts(HashRange hash_range, TimeRange& time_range,
                                                        const ShipmentList& list,
                                                        PartHashes& part_hashes) override;
+  // As in NodeIndexes.
+  Status RemoveErasedValues(uint64_t purge_number) {
+    return indexes_ ? indexes_->RemoveErasedValues(purge_number) : OkStatus();
+  }
   IndexRuns GetDirectoryRuns() const override {
     return indexes_ ? indexes_->GetShipmentDirectory().GetRuns() : nullptr;
   }

@@ -1,5 +1,6 @@
 """An index on a field never changes which events match, whatever happens to its files."""
 
+import contextlib
 import itertools
 import json
 
@@ -8,13 +9,14 @@ import pytest
 from harness import disk_faults, rack_restart
 from harness.changes import save_and_merge_events
 from harness.commands import BINARY_PATH
-from harness.erasure import erase_shipments, list_files_with, make_secret_events
+from harness.erasure import erase_shipments, list_files_with, make_secret_events, retract_events
 from harness.events import make_event
 from harness.operations import add_node_beside, run_operation
 from harness.releases import get_previous_binary
 from harness.single_shard import NODE_NAMES, list_entries, merge_insert_parts
 from harness.upgrades import finalize_upgrade, replace_binary
 from harness.waiting import wait_until
+from harness.workload import compute_checksum
 
 ORDER_COUNT = 50
 REBUILD_MESSAGE = "rebuilding a damaged index"
@@ -202,6 +204,47 @@ def test_index_neither_finds_nor_keeps_an_erased_value(new_cluster):
     for name in NODE_NAMES:
         assert list_index_files(cluster, name)
         assert orders.query(where, name) == kept_events
+
+
+def test_purge_removes_the_hashes_of_erased_values(new_cluster):
+    def compute_key(value):
+        return compute_checksum(value.encode()) >> 16
+
+    def count_nodes_with(value):
+        """A run has its lowest key verbatim."""
+        key_bytes = compute_key(value).to_bytes(8, "little")
+        return sum(
+            any(key_bytes in read_if_present(path) for path in list_index_files(cluster, name))
+            for name in NODE_NAMES
+        )
+
+    def read_if_present(path):
+        with contextlib.suppress(FileNotFoundError):
+            return path.read_bytes()
+        return b""
+
+    cluster, orders = new_cluster, Orders(new_cluster)
+    cluster.bring_up("--shards", 1)
+    values = sorted((f"phone-{index}" for index in range(6)), key=compute_key)
+    # The retracted event's shipment keeps others, on this day and on the next.
+    shipments = [("A", 0), ("B", 1), ("A", 2), ("C", 3), ("A", 86_400), ("D", 2 * 86_400)]
+    events = [
+        make_event(shipment_id, seconds, customer_id=value)
+        for (shipment_id, seconds), value in zip(shipments, values, strict=True)
+    ]
+    save_and_merge_events(cluster, events)
+    cluster.run_command("index", "add", "customer_id", "--wait")
+    retract_events(cluster.get_api(), events[:1])
+    for index, shipment_id in enumerate(["none", "B"]):
+        assert count_nodes_with(values[index]) == 3
+        cluster.run_command("erase", shipment_id, "--wait")
+        assert count_nodes_with(values[index]) == 0
+        for name in NODE_NAMES:
+            assert orders.query({"customer_id": values}, name) == events[index + 1 :]
+        wait_until(lambda index=index: count_nodes_with(values[index + 1]) == 3, "the next key")
+    assert count_nodes_with(values[0]) == 0
+    for name in NODE_NAMES:
+        assert orders.query({"customer_id": values}, name) == events[2:]
 
 
 def test_build_heals_a_damaged_part(new_cluster):

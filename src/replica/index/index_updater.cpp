@@ -88,6 +88,8 @@ Task<> IndexUpdater::RunSpaceChecks() {
       // It is repeated, because a job of the cancelled update may still create a file.
       if (const Status status = co_await index_.Clear(); !status.ok()) {
         LogWarning("removing an index will be retried", {{"error", status}});
+      } else {
+        completed_purge_number_ = requested_purge_number_;
       }
       co_await SleepFor(context_.runtime.clock, context_.options.index.idle_delay / kPollsPerDelay);
       co_await disk_space.GetPollSignal().Wait();
@@ -144,11 +146,49 @@ Task<StatusOr<bool>> IndexUpdater::UpdateIndex() {
   Status status;
   if (!batch.parts.empty()) status = co_await AddBatch(std::exchange(batch.parts, {}));
   status.Update(co_await index_.Compact(status.ok() && batch.has_backlog));
-  CO_RETURN_IF_ERROR(status);
-  if (!batch.has_backlog && read_failures_.empty()) {
+  if (status.ok() && !batch.has_backlog && read_failures_.empty()) {
     built_replica_ids_ = std::move(batch.replica_ids);
   }
-  co_return batch.has_backlog;
+  const bool has_purge = completed_purge_number_ < requested_purge_number_;
+  if (has_purge) status.Update(co_await RunRequestedPurge());
+  CO_RETURN_IF_ERROR(status);
+  co_return batch.has_backlog || has_purge;
+}
+
+Status IndexUpdater::RemoveErasedValues(uint64_t purge_number) {
+  if (completed_purge_number_ >= purge_number) return OkStatus();
+  requested_purge_number_ = std::max(requested_purge_number_, purge_number);
+  return MakeError(StatusCode::kUnavailable, "an index is being rewritten (step {}){}{}",
+                   index_.GetStepCount(), last_error_.ok() ? "" : ": ", GetMessage(last_error_));
+}
+
+// A seeding replica may lack erasures. Its parts are indexed again, like those of no replica.
+Task<Status> IndexUpdater::RunRequestedPurge() {
+  const uint64_t purge_number = requested_purge_number_;
+  std::vector<std::shared_ptr<const ErasureSet>> erasure_sets;
+  std::set<ReplicaId> replica_ids;
+  for (const ShardState* state : context_.shard_states) {
+    if (state->IsRetired() || state->IsSeeding()) continue;
+    CO_ASSIGN_OR_RETURN(auto erasures, state->GetErasures(state->GetHashRange()));
+    if (erasures != nullptr) erasure_sets.push_back(std::move(erasures));
+    replica_ids.insert(state->GetReplicaId());
+  }
+  auto has_erasure = [erasure_sets = std::move(erasure_sets)](uint64_t hash) {
+    return std::ranges::any_of(erasure_sets, [hash](const auto& erasures) {
+      return erasures->MayCover({hash, hash}, TimeRange());
+    });
+  };
+  auto find_part = [this, &replica_ids](PartId id) -> std::shared_ptr<const Part> {
+    for (const ShardState* state : context_.shard_states) {
+      if (state->IsRetired() || !replica_ids.contains(state->GetReplicaId())) continue;
+      const LivePart* const part = state->GetIndex().FindPart(id);
+      if (part != nullptr && part->stored) return part->stored->part;
+    }
+    return nullptr;
+  };
+  CO_RETURN_IF_ERROR(co_await index_.RemoveShipments(std::move(has_erasure), std::move(find_part)));
+  completed_purge_number_ = purge_number;
+  co_return OkStatus();
 }
 
 Task<Status> IndexUpdater::AddBatch(LocalIndex::PartList parts) {

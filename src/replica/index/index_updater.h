@@ -51,6 +51,9 @@ class IndexUpdater {
   // Its cost depends on the days and on the parts of those that have changed.
   PartIndex::PartList ListUncoveredParts(const ShardState& state) const;
   void FillStatus(proto::IndexStatusResponse::Index& status) const;
+  // Fails with kUnavailable, and describes the progress, until a removal of the erased shipments'
+  // postings has ended that began after the first call with purge_number or a higher one.
+  Status RemoveErasedValues(uint64_t purge_number);
 
  private:
   struct Batch {
@@ -73,6 +76,7 @@ class IndexUpdater {
   Task<StatusOr<bool>> UpdateIndex();
   Task<Status> AddBatch(LocalIndex::PartList parts);
   Task<> PaceBuild(uint64_t cost);
+  Task<Status> RunRequestedPurge();
   void ForgetDeletedParts();
   bool IsCovered(const PartIndex::Day& day) const;
   bool IsBuilt() const;
@@ -84,6 +88,8 @@ class IndexUpdater {
   const ReadErrorHandler report_read_error_;
   LocalIndex index_;
   bool is_loaded_ = false;
+  uint64_t requested_purge_number_ = 0;
+  uint64_t completed_purge_number_ = 0;
   // The replicas with whose parts the index has caught up. Unset while it has a backlog.
   std::optional<std::set<ReplicaId>> built_replica_ids_;
   Status last_error_;

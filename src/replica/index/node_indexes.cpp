@@ -160,6 +160,14 @@ PartIndex::PartList NodeIndexes::SelectListedParts(const ShardState& state, Hash
   return parts;
 }
 
+Status NodeIndexes::RemoveErasedValues(uint64_t purge_number) {
+  // One at a time, because each rewrite needs the space of its index.
+  for (auto& [field, updater] : field_indexes_) {
+    RETURN_IF_ERROR(AddContext(updater.RemoveErasedValues(purge_number), "field " + field));
+  }
+  return OkStatus();
+}
+
 proto::IndexStatusResponse NodeIndexes::GetStatus() const {
   proto::IndexStatusResponse response;
   directory_.FillStatus(*response.add_indexes());

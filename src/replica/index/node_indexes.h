@@ -24,6 +24,8 @@ class NodeIndexes {
                                         TimeRange time_range, const ShipmentList& list,
                                         PartHashes& part_hashes) const;
   proto::IndexStatusResponse GetStatus() const;
+  // As in IndexUpdater, for each field. The directory has only the hashes of shipment ids.
+  Status RemoveErasedValues(uint64_t purge_number);
 
  private:
   Task<> RunSettingsLoop();
