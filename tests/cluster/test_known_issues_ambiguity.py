@@ -1,0 +1,73 @@
+"""Histories that leave the same files as one with the opposite result. See docs/known-issues.md."""
+
+import pytest
+
+from harness.cluster import reserve_cluster
+from harness.erasure import erase_shipments
+from harness.events import encode_ndjson, make_batch, make_event, make_timeline
+from harness.input_formats import encode_events
+from harness.known_issues import expect_known_issue, mark_known_issue
+from harness.operations import run_operation
+from test_ingest_follow import Log, stop_command, wait_for_timeline
+
+pytestmark = pytest.mark.soak
+
+
+@mark_known_issue("the rest of the id has the shape of an earlier id")
+def test_cut_row_among_ids_of_several_sizes_is_not_stored(api, tmp_path):
+    log, events = Log(tmp_path, api.url), [make_event(name) for name in ("45", "123", "678")]
+    header, *rows = encode_events(events, "csv").splitlines(keepends=True)
+    log.append_text(header + rows[0] + rows[1])
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, events[1:2])
+        log.rotate_file("copytruncate")
+        log.append_text(rows[1][1:] + rows[2])
+        wait_for_timeline(api, command, events[2:])
+    with expect_known_issue():
+        assert api.get_timeline("23")["events"] == []
+
+
+@mark_known_issue("the directory equals one in which nothing was written")
+def test_log_that_is_written_and_deleted_during_a_stop_is_a_gap(api, tmp_path):
+    log, events = Log(tmp_path, api.url), make_timeline(3)
+    log.append_text(encode_ndjson(events[:1]))
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, events[:1])
+        stop_command(command)
+    for event, date in zip(events[1:], (20260305, 20260306), strict=True):
+        log.rotate_file("rename", date)
+        log.append_text(encode_ndjson([event]))
+    log.get_rotated_path(20260306).unlink()
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, events[::2])
+    with expect_known_issue():
+        assert "gap" in command.read_stderr()
+
+
+@mark_known_issue("it looks like a rotation that a process of this log still has open")
+def test_numbered_log_of_another_writer_is_not_read(api, tmp_path):
+    log, events, [other_event] = Log(tmp_path, api.url), make_timeline(1), make_batch(1)
+    with log.follow_file() as command:
+        (tmp_path / "scans.2.log").write_text(encode_ndjson([other_event]))
+        log.append_text(encode_ndjson(events))
+        wait_for_timeline(api, command, events)
+        stop_command(command)
+    with expect_known_issue():
+        assert api.get_timeline(other_event["shipment_id"])["events"] == []
+
+
+@mark_known_issue("until its source acts, a clone looks like the replacement of a lost cluster")
+def test_erasure_of_a_clone_removes_no_event_from_a_restore(cluster, tmp_path):
+    directory, events = tmp_path / "backups", make_batch(2)
+    cluster.get_api().save_events(events)
+    run_operation(cluster, "backup", directory)
+    with reserve_cluster(tmp_path / "clone") as clone:
+        clone.bring_up("--shards", 1)
+        run_operation(clone, "restore", directory)
+        erase_shipments(clone.get_api(), [events[0]["shipment_id"]])
+        clone.run_command("backup", directory, "--wait", expected_exit_code=1)
+    with reserve_cluster(tmp_path / "third") as third:
+        third.bring_up("--shards", 1)
+        run_operation(third, "restore", directory)
+        with expect_known_issue():
+            assert len(third.get_api().export_events()) == len(events)
