@@ -132,7 +132,9 @@ Task<bool> IndexFiles::MayHaveShipments(std::shared_ptr<const Part> part,
   auto search = [visible = VisiblePart{std::move(part), range}, hashes = std::vector(begin, end)] {
     return std::ranges::any_of(hashes, [&](uint64_t hash) {
       bool has_row = false;
-      const auto visit_row = [&](RowView row) { return !(has_row = row.GetTime() != kErasureTime); };
+      const auto visit_row = [&](RowView row) {
+        return !(has_row = row.GetTime() != kErasureTime);
+      };
       PartId failed_part;
       return !ScanParts({&visible, 1}, {hash, hash}, std::nullopt, visit_row, failed_part).ok() ||
              has_row;

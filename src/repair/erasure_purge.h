@@ -59,8 +59,8 @@ class ErasurePurgeService {
   ReplicaSet& replicas_;
   Router& router_;
   NodeContext* context_ = nullptr;
-  std::deque<std::shared_ptr<Job>> jobs_;  // Oldest first.
-  ErasureVersions live_part_versions_;  // Of the last first stage that has succeeded.
+  std::deque<std::shared_ptr<Job>> jobs_;          // Oldest first.
+  ErasureVersions live_part_versions_;             // Of the last first stage that has succeeded.
   std::optional<ErasureVersions> index_versions_;  // Of index_purge_number_.
   uint64_t index_purge_number_ = 0;
   bool is_purging_quarantine_ = false;
