@@ -82,6 +82,19 @@ def test_started_processes_share_a_new_session(cluster):
     assert session_id not in (os.getsid(0), os.getsid(pids["node-2"]))
 
 
+@pytest.mark.skipif(not Path("/proc/self/autogroup").exists(), reason="no CONFIG_SCHED_AUTOGROUP")
+def test_restarted_process_of_a_large_cluster_gets_only_its_share_of_the_weight(new_cluster):
+    def read_session_nice(name):
+        pid = new_cluster.get_pids()[name]
+        return int(Path(f"/proc/{pid}/autogroup").read_text().split()[-1])
+
+    new_cluster.bring_up("--shards", 9)
+    new_cluster.run_command("local", "stop", "node-0")
+    new_cluster.start_processes("node-0")
+    assert read_session_nice("node-1") == 0
+    assert read_session_nice("node-0") >= 3
+
+
 def test_add_node(cluster):
     first_node = cluster.run_json_command("local", "add-node")
     second_node = cluster.run_json_command("local", "add-node")

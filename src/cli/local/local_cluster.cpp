@@ -18,6 +18,8 @@
 #include "common/bytes.h"
 #include "gateway/auth/key_text.h"
 #include "node/node.h"
+#include "process/output.h"
+#include "process/session_weights.h"
 #include "server/etcd_launcher/etcd_version.h"
 
 namespace waybill {
@@ -71,6 +73,21 @@ std::string FormatLogTail(const std::string& path) {
     tail += line + '\n';
   }
   return tail;
+}
+
+// Each command starts its processes in a new session. A failure costs only latency.
+void BalanceCpuWeights(const LocalCluster& cluster) {
+  // Fewer processes rarely wait for each other, and lower weights would favour other programs.
+  constexpr size_t kMinProcessCount = 32;
+  if (cluster.GetLayout().processes.size() < kMinProcessCount) return;
+  std::vector<pid_t> pids;
+  for (const LocalProcess& process : cluster.GetLayout().processes) {
+    const ProcessHandle handle = cluster.GetHandle(process);
+    if (!handle.IsStopped()) pids.push_back(handle.pid);
+  }
+  if (const Status status = BalanceSessionWeights(pids); !status.ok()) {
+    PrintDiagnostic(EscapeText(fmt::format("The processes have unequal CPU weights: {}", status)));
+  }
 }
 
 constexpr size_t kMinLargeClusterProcessCount = 96;
@@ -274,6 +291,7 @@ Status LocalCluster::StartProcesses(const ProcessList& processes, const StartOpt
   if (!binary_path.empty()) RETURN_IF_ERROR(SaveLayout());
   RestrictClusterModes(directory_, layout_);
   for (const SpawnOptions& spawn : spawns) RETURN_IF_ERROR(SpawnProcess(spawn).status());
+  BalanceCpuWeights(*this);
   return OkStatus();
 }
 
