@@ -76,3 +76,44 @@ there looks like a stalled replica.
 So the median rises by up to 1.8 times instead of 5, apart from one run in which the host took a quarter of the CPUs. The p99 still reached 1.1 to 3.9 times
 the steady one. The consumers' own process shared the two CPUs, and the catch-up ran near the floor of five pages a second. A notification instead of polls was not built: under load every
 shard has changes at every poll.
+
+## The roll
+
+Earlier runs had two unexplained signs: writes waited while a fifth of the CPU time was idle, and waited less in the second half of a roll. A roll at 6 x 3 repeated both.
+The slow commits were slow in every stage, and on every shard.
+
+**The cause is the scheduler's weights.** `local up` starts all processes in one session, and each later command in a new one. With autogroups every session has the same weight,
+so one restarted process weighs as much as all that have not been restarted. To separate that from the host's noise, a cluster on four CPUs was stopped a third of the way through a roll, and
+the nice value of the new sessions changed every 2 s. The wait is that of an event loop for a CPU, in microseconds for each time slice, from `schedstat`.
+
+| cluster | nice of the new sessions | wait: first session, new ones | ack p50 | p99 |
+|---|---|---|---|---|
+| 9 x 3, two runs | 0, as before | 2,207, 165; 1,183, 145 | 184; 22 | 804; 1,119 |
+| | **9** | 478, 539; 611, 529 | 35; 27 | 322; 594 |
+| | -9, the ratio of weights on 32 CPUs | 3,113, 110; 2,016, 87 | 358; 220 | 1,249; 1,560 |
+| 8 x 3 | 0; 7; 14 | 393, 57; 185, 140; 123, 228 | 10; 11; 10 | 265; 80; 168 |
+| 12 x 3 | 0; 7 | 3,872, 129; 1,534, 322 | 418; 81 | 1,294; 851 |
+| 12 x 3, saturated | 0; 7 | 3,536, 273; 3,344, 735 | 1,166; 854 | 19,311; 19,554 |
+
+| option | outcome |
+|---|---|
+| **Each start sets the nice value of every session by its share of the processes** | Chosen, for 32 processes or more. It needs no privilege, and also serves a cluster that an older release started. A single process gets the weight of one of two threads for each CPU. |
+| A resident launcher, whose session all processes inherit | Not built. A running cluster of an older release has none. With `setsid` disabled, two rolls had a longest wait of 1,030 and 409 against 319 and 1,125, which only shows the noise. |
+| A session for each process from the start | Not built. It loses the [gain of one session](merge-scheduling.md#one-session), and does not help that roll either. |
+| One cgroup | Not built. It needs a privilege or a delegation. |
+
+`upgrade roll` from release 4.0.0, in batches of two: 9 x 3 at a fifth of the load on two CPUs. Both runs of a pair started the same servers, and only the commands differed.
+
+| steady p99: old, new | p50: old, new | worst 10 s p99: old, new | longest wait: old, new |
+|---|---|---|---|
+| 39, 47 | 1,399, **145** | 23,364, **1,472** | 24,961, **1,573** |
+| 181, 178 | 454, **70** | 2,623, **996** | 2,757, **1,233** |
+| 45, 76 | 114, **85** | 8,875, **5,415** | 9,015, **5,583** |
+
+Both still saturated their two CPUs, which restart nodes about ten times as fast for each CPU as 48 x 3 does on 32. At 6 x 3, a fixed nice of 9 had a longest wait of
+234, 157 and 160 against 197, 501 and 136, so smaller clusters are left alone. Machines with one node each never had this cause.
+**Whether 48 x 3 now stays within 250 ms is not measured.**
+
+## Seeding on a shared disk
+
+Not changed, and not run again: other benchmarks were using the only disk. [The last trace](large-replica.md#the-seed) has etcd's syncs waiting behind the copies.
