@@ -145,10 +145,15 @@ def lose_erasures(cluster):
     retract_events(api, kept_events[:1])
     merge_insert_parts(cluster, lambda: make_batch(1))
     lost_ids = {part["id"] for part in cluster.list_parts(0)} - old_ids
-    for name, part_id in itertools.product(NODE_NAMES, lost_ids):
-        path = cluster.get_data_directory(name) / f"parts/{part_id}.part"
-        wait_until(path.exists, f"a copy on {name}")
-        truncate_file(path, 0)
+    paths = [
+        cluster.get_data_directory(name) / f"parts/{part_id}.part"
+        for name, part_id in itertools.product(NODE_NAMES, lost_ids)
+    ]
+    wait_until(lambda: all(path.exists() for path in paths), "every copy")
+    # A running node could heal its copy from one that is still intact.
+    with cluster.pause_processes(*NODE_NAMES):
+        for path in paths:
+            truncate_file(path, 0)
     cluster.run_command("verify", expected_exit_code=1)
     return kept_events[1:]
 
