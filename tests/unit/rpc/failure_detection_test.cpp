@@ -88,6 +88,19 @@ TEST_F(FailureDetectionTest, TimeoutGrowsAfterThreeLateRepliesInARowAndRecovers)
   EXPECT_EQ(CallDuringPause(kDetectionTime + 5ms), StatusCode::kUnavailable);
 }
 
+TEST_F(FailureDetectionTest, CallerOnContendedCpusWaitsLongerWithinABound) {
+  client_process_.SetRunQueueDelay(1s);
+  const auto record_contention = [this] {
+    Clock& clock = client_process_.GetRuntime().clock;
+    clock.StartTimer(clock.GetTime() + 1s, [] {});
+    world_.RunFor(1001ms);
+  };
+  record_contention();
+  EXPECT_EQ(CallDuringPause(kDetectionTime + 300ms), StatusCode::kOk);
+  record_contention();
+  EXPECT_EQ(CallDuringPause(kDetectionTime + 405ms), StatusCode::kUnavailable);
+}
+
 TEST_F(FailureDetectionTest, PausesOneSecondApartDoNotExtendTheTimeout) {
   for (int index = 0; index < 50; ++index) {
     EXPECT_EQ(CallDuringPause(kDetectionTime + 5ms), StatusCode::kUnavailable);
