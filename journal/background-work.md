@@ -110,6 +110,7 @@ the nice value of the new sessions changed every 2 s. The wait is that of an eve
 | 181, 178 | 454, **70** | 2,623, **996** | 2,757, **1,233** |
 | 45, 76 | 114, **85** | 8,875, **5,415** | 9,015, **5,583** |
 
+One pair with `local upgrade`, whose steady p99 was already 532 and 1,128, showed no gain: a longest wait of 1,652 and 1,983.
 Both still saturated their two CPUs, which restart nodes about ten times as fast for each CPU as 48 x 3 does on 32. At 6 x 3, a fixed nice of 9 had a longest wait of
 234, 157 and 160 against 197, 501 and 136, so smaller clusters are left alone. Machines with one node each never had this cause.
 **Whether 48 x 3 now stays within 250 ms is not measured.**

@@ -183,6 +183,13 @@ Task<Status> ErasurePurgeService::RepeatCheck(Job& job, std::function<Status()> 
   co_return co_await RepeatStep(job, [&check] { return MakeReadyTask(check()); });
 }
 
+Task<Status> ErasurePurgeService::RepeatIndexCheck(Job& job, std::function<Status()> check) {
+  co_return co_await RepeatCheck(job, [&] {
+    job.progress_time = std::max(job.progress_time, context_->index_resume_time);
+    return check();
+  });
+}
+
 Task<Status> ErasurePurgeService::WaitForManifests(Job& job) {
   const TimePoint start_time = context_->GetTime();
   co_return co_await RepeatCheck(job, [&] {
@@ -197,7 +204,7 @@ Task<Status> ErasurePurgeService::WaitForManifests(Job& job) {
 
 Task<Status> ErasurePurgeService::WaitForUnlistedParts(Job& job) {
   std::vector<PartId> ids = ListUnlistedParts(*context_);
-  co_return co_await RepeatCheck(job, [&] {
+  co_return co_await RepeatIndexCheck(job, [&] {
     context_->purge_wait_time = context_->GetTime();
     QuarantineRecoveredParts(*context_, ids);
     const std::vector<PartId> current_ids = ListUnlistedParts(*context_);
@@ -237,7 +244,8 @@ Task<Status> ErasurePurgeService::PurgeIndexes(Job& job, const ErasureVersions& 
   const bool is_seeding = std::ranges::any_of(replicas_.ListStates(), &ShardState::IsSeeding);
   if (std::exchange(index_versions_, versions) != versions || is_seeding) ++index_purge_number_;
   const uint64_t purge_number = index_purge_number_;
-  co_return co_await RepeatCheck(job, [&] { return replicas_.RemoveErasedValues(purge_number); });
+  co_return co_await RepeatIndexCheck(job,
+                                      [&] { return replicas_.RemoveErasedValues(purge_number); });
 }
 
 Task<Status> ErasurePurgeService::RemoveCopies(Job& job) {

@@ -42,6 +42,9 @@ class ErasurePurgeService {
   // Repeats step, and shows its error, until it succeeds. Fails once nobody asks for job any more.
   Task<Status> RepeatStep(Job& job, std::function<Task<Status>()> step);
   Task<Status> RepeatCheck(Job& job, std::function<Status()> check);
+  // As RepeatCheck, for a wait that an index build may prolong. One that yields to writes is slow,
+  // and not stalled.
+  Task<Status> RepeatIndexCheck(Job& job, std::function<Status()> check);
   Task<Status> WaitForManifests(Job& job);
   // Until each part that no manifest lists now has been listed, removed or quarantined.
   Task<Status> WaitForUnlistedParts(Job& job);

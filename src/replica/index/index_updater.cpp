@@ -59,7 +59,9 @@ Task<> IndexUpdater::PaceBuild(uint64_t cost) {
       FromProto(context_.topology->GetMessage().settings()).max_transfer_bytes_per_second;
   co_await context_.transfers->GetPacer().WaitForBytes(cost * std::min(max_rate, default_min_rate) /
                                                        default_min_rate);
+  if (co_await resources_.cpu_pacer.WaitForStart(/*deadline=*/context_.GetTime())) co_return;
   co_await resources_.cpu_pacer.WaitForStart();
+  context_.index_resume_time = context_.GetTime();
 }
 
 Status IndexUpdater::CheckGrowthFits(uint64_t byte_count) const {

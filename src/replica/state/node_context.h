@@ -62,6 +62,8 @@ struct NodeContext {
   bool is_disk_hung = false;                     // That probe has timed out.
   Status part_read_result;                       // See DiskProbe::GetPartReadResult.
   TimePoint purge_wait_time = TimePoint::min();  // See IsPurgeWaiting.
+  // When an index build last resumed after yielding CPU time to writes.
+  TimePoint index_resume_time = TimePoint::min();
   ReplicaCounters counters;
   LogHistory log_history;
   // The replicas with ReplicaReport.has_deferred_entries: local ones, and as the coordinator lists.
