@@ -10,13 +10,13 @@ namespace {
 constexpr Duration kLatencyLifetime = 2s;
 // A request that waits for one pause is not refused.
 constexpr Duration kMaxPause = LoopAdmission::kMaxDelay * 9 / 10;
-constexpr Duration kNormalLatency = 40ms;
 // Below the latency at which the write limit makes live batches wait.
-constexpr Duration kCongestedLatency = 150ms;
+constexpr Duration kBackfillThreshold = 150ms;
+// Backfills have their longest pause by then. At a lower one, lookups lose more than writes gain.
+constexpr Duration kLookupThreshold = 300ms;
+constexpr Duration kToleratedRunQueueDelay = 400us;
 // A batch waits for the slowest of many threads at each of its hops, so for this many mean delays.
 constexpr int kDelayFactor = 200;
-// Backfills have their longest pause before lookups have any.
-constexpr Duration kLookupThreshold = 40ms;
 
 }  // namespace
 
@@ -32,20 +32,18 @@ Duration LiveWritePriority::GetLatency() const {
                   start_times_.empty() ? Duration() : now - *start_times_.begin());
 }
 
-// A slow disk, link or shard is no reason to pause lookups.
-Duration LiveWritePriority::EstimateCpuDelay() const {
-  if (!clock_.IsCpuContended()) return {};
-  return std::min(GetLatency() - kNormalLatency, kDelayFactor * clock_.GetExcessRunQueueDelay());
-}
-
 // A backfill loads every shard, so the machine that lacks CPU time may be another.
 Duration LiveWritePriority::GetBackfillPause() const {
-  const Duration pause = std::max(16 * EstimateCpuDelay(), 4 * (GetLatency() - kCongestedLatency));
-  return std::clamp(pause, Duration(), kMaxPause);
+  return std::clamp(4 * (GetLatency() - kBackfillThreshold), Duration(), kMaxPause);
 }
 
+// A slow disk, link or shard is no reason to pause, so the wait for a CPU bounds the pause.
 Duration LiveWritePriority::GetLookupPause() const {
-  return std::clamp(4 * (EstimateCpuDelay() - kLookupThreshold), Duration(), kMaxPause);
+  const Duration cpu_delay =
+      kDelayFactor * (clock_.GetExcessRunQueueDelay() - kToleratedRunQueueDelay);
+  if (cpu_delay <= 0s) return {};
+  return std::clamp(8 * std::min(GetLatency() - kLookupThreshold, cpu_delay), Duration(),
+                    kMaxPause);
 }
 
 }  // namespace waybill

@@ -22,8 +22,6 @@ class LiveWritePriority {
  private:
   // That of the last batch, or the age of an older one in flight. Zero without recent batches.
   Duration GetLatency() const;
-  // The part of that latency which a shortage of CPU time can explain. It may be negative.
-  Duration EstimateCpuDelay() const;
 
   const Clock& clock_;
   std::multiset<TimePoint> start_times_;  // Of the batches in flight.

@@ -275,7 +275,7 @@ TEST_F(RequestAdmissionTest, RefusedBatchIsPreferredWhenItReturns) {
 
 TEST_F(RequestAdmissionTest, LookupsYieldOnlyToLiveBatchesThatLackCpuTime) {
   AddGateways(1);
-  base_latency_ = 300ms;
+  base_latency_ = 400ms;
   process_.SetRunQueueDelay(2ms);
   EXPECT_GT(MeasureLookupRate(), 900) << "without batches";
 
@@ -298,11 +298,11 @@ TEST_F(RequestAdmissionTest, LookupsYieldOnlyToLiveBatchesThatLackCpuTime) {
 TEST_F(RequestAdmissionTest, BackfillYieldsBeforeLookups) {
   AddGateways(1);
   service_time_ = 1ms;
-  base_latency_ = 70ms;
+  base_latency_ = 280ms;
   process_.SetRunQueueDelay(2ms);
   heavy_.event_age = 3h;
-  StartFlood(4);
-  EXPECT_GT(MeasureGoodput(), 50);
+  StartFlood(8);
+  EXPECT_GT(MeasureGoodput(), 25);
 
   tasks_.Spawn(RunClient(light_));
   MeasureGoodput();

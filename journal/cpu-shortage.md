@@ -1,0 +1,79 @@
+# Live writes when CPU time is short
+
+## Problem
+
+At 48 x 3 under the standard load on 14 CPUs, release 4 kept two thirds of the write rate, and a batch waited up to 30 s. Writes alone need 6 to 9 of those CPUs.
+
+Unless a figure says "quiet machine", it is from 14 CPUs of a machine whose other 18 ran compilers, and whose host withheld up to 7 of the 14. **The withheld cores decide more than most
+variants do**, so each figure names them. Runs took 10 s, and every answer and count was checked. The commits "Prototype switches for overload under a shortage of CPU time" and the two after it have each variant.
+
+## Where the time went
+
+One run of 15 s, with 2.6 cores withheld. The limit is the 30 ms that the same CPUs take without lookups (p99 73).
+
+| a batch | ms | it is |
+|---|---|---|
+| from its intended send: median; longest | 15,400; 27,000 | waiting in the client, behind its 512 requests in flight |
+| a refused attempt; 1.7 for each saved batch | 1,000 | waiting for a 429 that is delayed, because the client ignores the advice |
+| an admitted one, mean | 690 | |
+| in a commit: behind the previous one; syncs; the coordinator; check and encoding | 102; 25; 119; 6 | waiting for a CPU, apart from about 10 |
+| the rest: the gateway, its relay, and the slowest of 48 shards | 440 | waiting for a CPU |
+
+| the 14 CPUs | cores |
+|---|---|
+| the 144 event loops: running; runnable, and waiting | 6.6; **107** |
+| their other threads; coordinators and etcd; the driver | 0.7; 0.6; 1.3 |
+| idle, although threads waited on other CPUs; withheld | 2.5; 2.6 |
+
+The cluster answered 17,000 lookups a second, and saved 145,000 events. When the lookups ended, it saved 1.2 million.
+
+**The last were last by lottery, and because of a relay.** With 107 runnable threads, each gets about a tenth of a core. A relay or the appender needs more, so its socket queues
+grew without a bound. Four feedback loops made it worse:
+
+1. **Probes.** A call that takes 50 ms starts probes: 9,800 a second, and 1,500 checks of relays, beside 3,000 relayed writes.
+2. **False verdicts.** A relay that missed a check's 100 ms, or a probe's 125, was left by every gateway, whose batches were then written twice and directly.
+3. **The write limit.** One batch above 750 ms took a gateway's limit to the bytes in flight, which at 3.5 batches a second is one batch. Each refusal then held one of the client's requests for 1 s.
+4. **Trial lookups.** Every replica looked slow at times, and got a copy of a lookup: 1.6 calls for each lookup, instead of 1.05.
+
+Both guesses were right: lookups took the CPU time, and the limit shrank to one batch. A fixed limit alone gave 410,000 events/s and a longest wait of 3.3 s (1.1 withheld).
+
+## Design
+
+- **The signal is the event loop's wait on the run queue for each time slice**, from `/proc/thread-self/schedstat`. It is 0.05 ms on a machine of its own, 0.15 with writes alone here, and 2.5 in the collapse.
+  A timer's delay, which I tried first, is 1 to 5 ms on disturbed virtual machines too.
+- **Backfills pause first, then lookups** (`LiveWritePriority`). The pause grows with the age of the gateway's oldest live batch in flight, so it starts before any has ended.
+- **A batch's age comes from its first events.** A retry goes to another gateway on a new connection, so nothing else tells its age without a change of clients. The same sample tells a backlog from a live
+  producer with the same address and headers. Each doubling of the age is a flow of the fair queue. A strict order by age was not built: a lagging flood would starve a current producer on its address.
+- **Contended CPUs stretch the probes**, and stop the checks of relays and the trial lookups.
+- **One slow batch lowers the limit to 1.5 MiB**, and from there in steps.
+
+## Each change's own gain
+
+Each row leaves one change out. Three runs, in turn; the longest wait in seconds, with the withheld cores.
+
+| variant | longest wait (withheld) | thousand events/s | thousand lookups/s |
+|---|---|---|---|
+| no change | 22.8 (4.2), 14.8 (1.8), 19.3 (5.6) | 139, 110, 65 | 16, 25, 13 |
+| without the lookups' pause | 26.7 (5.4), 11.1 (2.8), 19.5 (5.2) | 126, 293, 158 | 13, 20, 14 |
+| without the longer probes and the relays' rule | 30.0 (4.2), 1.6 (2.3), 1.8 (2.3) | 358, 540, 529 | 3, 6, 6 |
+| without the limit's change | 1.4 (3.7), 1.6 (3.2), 1.0 (2.6) | 506, 509, 508 | 5, 6, 7 |
+| without spacing the lookups' refusals by their pause; 5 to 8 times the refusals | 1.8 (2.4), 4.8 (5.2), 0.5 (0.5) | 488, 432, 506 | 5, 3, 8 |
+| all | **28.7 (7.4)**, 2.0 (4.8), 0.4 (0) | 218, 505, 503 | 3, 3, 15 |
+
+Three more runs with all changes and 1.9 to 2.2 withheld cores had 0.5, 0.6 and, without the probe's longer timeout, 0.9. So the pause is necessary, and the probes' rule is worth about two thirds of what remains.
+The limit's change is clear only in the model of `RequestAdmissionTest`: 25 refusals instead of 388 after one slow second. The age classes and the backfill's pause were measured only [together, on separate machines](separate-machines-at-the-limit.md).
+
+## What failed
+
+| attempt | result |
+|---|---|
+| Pinning each loop to one CPU; `SCHED_BATCH` | At 0.6 of the lookups: 7.0 s and 8.9 s, against 7.6. Pinning used the idle CPUs, and is no option for a product. |
+| The nodes at nice 10, below etcd and the coordinators | 3.5 s (2.3), against 1.6 (1.1). |
+| A pause from the last batch's latency alone, above 150 ms | 1.6 to 2.4 s: the first second's batches already took 1.4. |
+| No refusal of a batch before it has waited 1 s | No gain that the runs resolve. |
+| A target latency that grows with the square of the limit's inverse | None in the model. |
+| A relay's tick waits up to 300 ms for the previous commit, not 50 | 0.58 s (2.2), against 0.60 (2.3). |
+| A relay's check with a timeout that grows with the delay | The check had started before the delay rose, and still failed. |
+| Contention from 0.2 ms on | On separate machines, stalled gateways refused 0.3% of the lookups at the standard load, which helped no write. Backfills paused only at those gateways, so peak season gained nothing. |
+| A pause of up to 2 s; a target latency of up to 1.25 s | No gain on 7 CPUs. |
+
