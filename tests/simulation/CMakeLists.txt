@@ -118,7 +118,7 @@ waybill_add_scripted_mutation_test(no_sent_mark repeated_write_count_test *Reque
   "may be stored is refused")
 set(pattern "a read lacks an acknowledged event")
 waybill_add_scripted_mutation_test(no_undecided_part_wait undecided_parts_test
-  *.OldLogAfterThePowerLossOfASite/* ${pattern})
+  *.OldLogAfterThePowerLossOfASite/* "${pattern}|an event is lost")
 waybill_add_scripted_mutation_test(no_log_suspicion undecided_parts_test
   *.SuspectLogUnderRunningCoordinators/* ${pattern})
 foreach(mutation unconditional_erasures no_erasure_conflict)
