@@ -77,3 +77,50 @@ The limit's change is clear only in the model of `RequestAdmissionTest`: 25 refu
 | Contention from 0.2 ms on | On separate machines, stalled gateways refused 0.3% of the lookups at the standard load, which helped no write. Backfills paused only at those gateways, so peak season gained nothing. |
 | A pause of up to 2 s; a target latency of up to 1.25 s | No gain on 7 CPUs. |
 
+## When lookups start to pause
+
+A quiet machine; three runs of 10 s each, in turn. The commit "Prototype separate thresholds for the pause of lookups" had the variants. The host withheld 2.3 to 3.1 cores from each first run at twice the load, and at most 0.7 from the others.
+
+| from a latency, and a wait for each slice, of | 14 CPUs: longest wait, ms | thousand lookups/s | twice the load on 32: ack p99, ms | thousand lookups/s of 60 |
+|---|---|---|---|---|
+| 80 ms, 0.4 ms | 357, 381, 289 | 22, 23, 22 | 500, 225, 213 | 41, 47, 46 |
+| 140, 0.8 | 458, 417, 399 | 24, 23, 24 | 342, 235, 259 | 41, 52, 49 |
+| 200, 1.0 | 522, 409, 431 | 23, 23, 24 | 336, 281, 287 | 46, 58, 52 |
+| **300, 0.6** | 500, 527, 467 | 25, 28, 28 | 399, 255, 404 | 51, 60, 59 |
+| never (other runs) | | | 262, 289, 281 | 60, 60, 60 |
+
+I had chosen 80 ms on the disturbed machine, before the feedback loops were gone. It cost a fifth of the lookups at twice the load, where nothing needs to yield. The table of gains above is of that threshold,
+and the chosen one has not been run with several withheld cores of 14. A backfill's second, earlier pause on contended CPUs went with it, as one rule fewer.
+
+## The relays' phases
+
+A quiet machine, 48 x 3, three runs each, in turn; 30 s at the standard load, and 12 s at twice that, with the pause from 80 ms. The host withheld 0.6 and 0.3 cores from the first two runs.
+
+| phases | ack p99, ms | cores | twice the load: ack p99 |
+|---|---|---|---|
+| **six** | 64, 37, 37 | 16.2, 15.0, 14.8 | 218, 213, 226 |
+| three, with appends 4 ms apart | 48, 38, 39 | 15.1, 14.4, 14.6 | 213, 199, 183 |
+| one, of 20 ms, with one append in flight | 43, 43, 51 | 13.6, 13.2, 13.3 | 225, 188, 185 |
+| six, each loop pinned to one CPU | | | 197, 180, 228 |
+
+Six stay: the p99 at the standard load is the main figure. Three are within the noise of that, and would need cohorts again.
+
+## Unordered times
+
+2 x 3 on two CPUs of a busy machine, 16 clients, one run each at the same time; thousand events/s in each 15 s. The counts were exact.
+
+| event times | |
+|---|---|
+| current | 331, 358, 302, 377, 380, 369, 359, 355 |
+| random within an hour | 207, 205, 178, 197, 192, 153, 160, 140 |
+| random within 30 days | 201, 206, 177, 202, 190, 155, 160, 138 |
+
+**So the fall with time is real for unordered times**, by a third in two minutes. Presumably each row is checked against more parts as they accumulate. It was not traced, and is open.
+
+## What stands in the way
+
+- **Below what the writes need, 48 x 3 on one machine still collapses.** On 7 CPUs, writes alone kept 497,000 events/s, and 200,000 to 256,000 beside the lookups, whose floor of 18 a second for each node and whose refusals
+  then cost too much. With 2 of those 7 withheld, it saved 0 to 115,000, and release 4 saved 200. Attempts then exceed the client's timeout of 2 s, and starved nodes accept few connections.
+- **Twice the load on one machine.** No tick, pinning or pause of lookups takes the p99 below 180 ms. Each of a batch's ten hops waits for a CPU, while the kernel leaves others idle. Fewer hops need [another protocol](any-two-replicas.md).
+- **The standard load's p99** is bound by [the price of a commit](ack-tail.md#what-stands-in-the-way), as before.
+- **A refusal is not quick for a client that ignores its advice.** Quick ones took the lookups' share from 15,000 to 8,000 a second.
