@@ -61,7 +61,8 @@ Each row leaves one change out. Three runs, in turn; the longest wait in seconds
 | all | **28.7 (7.4)**, 2.0 (4.8), 0.4 (0) | 218, 505, 503 | 3, 3, 15 |
 
 Three more runs with all changes and 1.9 to 2.2 withheld cores had 0.5, 0.6 and, without the probe's longer timeout, 0.9. So the pause is necessary, and the probes' rule is worth about two thirds of what remains.
-The limit's change is clear only in the model of `RequestAdmissionTest`: 25 refusals instead of 388 after one slow second. The age classes and the backfill's pause were measured only [together, on separate machines](separate-machines-at-the-limit.md).
+The limit's change is clear only in the model of `RequestAdmissionTest`: 25 refusals instead of 388 after one slow second. There, the age classes take a flood's longest wait from 23.6 s to under 10.2, and the backfill's pause takes the refusals of 20,000 live batches from 4,955 to under 20.
+On real machines those two were measured only [together](separate-machines-at-the-limit.md).
 
 ## What failed
 
