@@ -5,6 +5,7 @@
 - **Cause:** The feed sorts a shipment by commit version, and a reinserted row got a new one, newest entry first.
 - **Fix:** While a shard is restoring, a reinserted event keeps its commit version. No cursor can miss it, because those of earlier epochs get a 410 and the shard opens no window yet. Readers and cursors are unchanged.
 - **Rejected:** Sorting by order version changes the meaning of a cursor within a shipment, which 4.0.0 must continue, and a `reorder` could then move an event across a cursor unnoticed. Inserting the oldest entry first does not order the rows of a merged part, nor those of several replicas.
-- **Test:** `test_feed_keeps_the_order_of_a_shipment_after_recover`. The simulator requires a kept version to be that of an earlier insert of the event.
+- **Test:** `test_feed_after_recover.py`. The simulator requires a kept version to be that of an earlier insert of the event.
 - **Cost:** 8 bytes or so for each row of such a write. An erasure still gets a new version, because parts skip the erasures up to a version; it commutes with events. A writer of 4.0.0 ignores the field.
-- **Open:** An event that is inserted again while its shard serves, by `accept-loss`, `quarantine restore` or a late node, is a new change. With its old version, a cursor that is open would miss it.
+- **The same in `accept-loss`:** Salvaged events followed newer ones. They now keep their versions while they lie within a pending part, and the resolution ends the shard's cursors once more. A coordinator of 4.0.0 would not, so beside one they get new versions.
+- **Open:** An event that `quarantine restore`, a late node or a returning copy of a pending part inserts into a serving shard is a new change. With its old version, an open cursor would miss it.

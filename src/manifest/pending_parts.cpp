@@ -52,8 +52,9 @@ Decision<size_t> RecordBuilder::AddResolvedParts(const proto::ResolvePartsReques
   }
   if (losses != manifest.GetLosses()) {
     for (const ManifestEntry& loss : losses) ToProto(loss, edit.add_losses());
-    edit.set_resets_feed(true);
   }
+  // A salvage has inserted rows with their old commit versions, below the open feed windows.
+  if (!losses.empty()) edit.set_resets_feed(true);
   return ids.size();
 }
 

@@ -314,10 +314,12 @@ OrderRestorer RepairService::MakeOrderRestorer(SalvageJob& job) {
                        [this, &job] { job.progress_time = context_->GetTime(); });
 }
 
-RowWriter RepairService::MakeRowWriter() {
-  return [this](ReinsertedRows rows) {
+RowWriter RepairService::MakeRowWriter(bool should_keep_commit_versions) {
+  return [this, should_keep_commit_versions](ReinsertedRows rows) {
+    if (!should_keep_commit_versions) rows.commit_versions.clear();
     return router_.WriteRows(std::move(rows.bytes), std::move(rows.order_versions),
-                             /*request_digest=*/{}, TimePoint::max(), rows.erasure_evidence);
+                             /*request_digest=*/{}, TimePoint::max(), rows.erasure_evidence,
+                             std::move(rows.commit_versions));
   };
 }
 
@@ -331,7 +333,8 @@ Task<Status> RepairService::SalvageLoss(SalvageJob& job) {
   OrderRestorer order = MakeOrderRestorer(job);
   options.order = &order;
   Status status =
-      co_await SalvageLostRows(*context_, lost_parts, options, MakeRowWriter(), job.progress);
+      co_await SalvageLostRows(*context_, lost_parts, options,
+                               MakeRowWriter(/*should_keep_commit_versions=*/true), job.progress);
   status.Update(co_await SalvageLostErasures(*context_, replicas_, lost_parts.ids, MakeRowWriter(),
                                              [&] { job.progress_time = context_->GetTime(); }));
   status.Update(co_await order.CommitChanges());

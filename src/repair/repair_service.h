@@ -55,7 +55,8 @@ class RepairService {
   Task<Status> SalvageLoss(SalvageJob& job);
   RestoreOptions MakeRestoreOptions(SalvageJob& job) const;
   OrderRestorer MakeOrderRestorer(SalvageJob& job);
-  RowWriter MakeRowWriter();
+  // Only a salvage may keep the commit versions, since the resolution of its parts awaits it.
+  RowWriter MakeRowWriter(bool should_keep_commit_versions = false);
   // Fails while the node has a replica, or a part that is neither removed nor quarantined.
   Status CheckNoPartsRemain(LogIndex topology_version) const;
 

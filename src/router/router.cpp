@@ -81,9 +81,10 @@ RecipientList Router::ListReachableReplicas(const proto::Shard& shard) const {
 
 Task<WriteResult> Router::WriteRows(std::string rows, std::vector<uint64_t> order_versions,
                                     std::optional<uint64_t> request_digest, TimePoint deadline,
-                                    proto::ErasureEvidence erasure_evidence) {
+                                    proto::ErasureEvidence erasure_evidence,
+                                    std::vector<uint64_t> commit_versions) {
   return writer_.WriteRows(std::move(rows), std::move(order_versions), request_digest, deadline,
-                           erasure_evidence);
+                           erasure_evidence, std::move(commit_versions));
 }
 
 Task<StatusOr<proto::TimelineResponse>> Router::ReadTimeline(proto::TimelineRequest request) {

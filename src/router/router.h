@@ -41,7 +41,8 @@ class Router {
   Task<WriteResult> WriteRows(std::string rows, std::vector<uint64_t> order_versions = {},
                               std::optional<uint64_t> request_digest = {},
                               TimePoint deadline = TimePoint::max(),
-                              proto::ErasureEvidence erasure_evidence = {});
+                              proto::ErasureEvidence erasure_evidence = {},
+                              std::vector<uint64_t> commit_versions = {});
   const WriteRouter& GetWriteRouter() const { return writer_; }
 
   Task<StatusOr<proto::TimelineResponse>> ReadTimeline(proto::TimelineRequest request);

@@ -143,6 +143,6 @@ inline constexpr Method<proto::LogEvidence, proto::ReportEndedRunResponse> kRepo
 inline constexpr Method<proto::VerifyCopiesRequest, proto::VerifyCopiesResponse>
     kVerifyCopiesMethod{.id = 370, .request_class = RequestClass::kBulk};
 inline constexpr Method<proto::PendingPartList, proto::StorePendingPartsResponse>
-    kStorePendingPartsMethod{371};
+    kStorePendingPartsMethod{371, true};
 
 }  // namespace waybill

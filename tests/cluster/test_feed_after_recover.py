@@ -1,10 +1,14 @@
-"""The events that `recover` inserts again keep their positions in the change feed."""
+"""The events that `recover` or `accept-loss` inserts again keep their order in the feed."""
 
+import json
 import os
 import signal
 
 from harness.etcd import erase_etcd
 from harness.events import make_event
+from harness.operations import save_bulk_events
+from harness.single_shard import NODE_NAMES
+from test_accepted_loss import damage_every_copy
 
 EVENT_COUNT = 12
 
@@ -45,3 +49,26 @@ def test_feed_keeps_the_order_of_a_shipment_after_recover(new_cluster):
     api.save_events([make_event("S1", 1, event_id="99")])
     page = api.get_response("/v1/changes", cursor=cursor, wait_ms=10_000).parse_json()
     assert [change["event"]["event_id"] for change in page["changes"]] == ["99"]
+
+
+def test_feed_has_salvaged_events_before_later_ones(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    api = cluster.get_api()
+    shipment_ids = list({event["shipment_id"] for event in save_bulk_events(cluster)})[:50]
+    [part] = cluster.list_parts(0)
+    cluster.run_command("local", "stop", *NODE_NAMES)
+    damage_every_copy(cluster)
+    # On another day, so that the duplicate check does not need the lost part.
+    api.save_events([make_event(name, 40 * 86_400, status="last") for name in shipment_ids])
+    body = {"shard": 1, "confirm": True, "parts": [part["id"]]}
+    removal = api.run_query("/v1/parts/accept-loss", body)
+    assert not removal.parse_json()["finished"]
+    cursor = api.get_response("/v1/changes", start="now").parse_json()["next_cursor"]
+    report = cluster.run_json_command("accept-loss", "--shard=1", "--yes")
+    assert api.get_response("/v1/changes", cursor=cursor).status_code == 410
+    lines = cluster.run_command("changes").stdout.splitlines()
+    assert len(lines) == report["salvaged_events"] + len(shipment_ids)
+    events = [json.loads(line)["event"] for line in lines]
+    last_statuses = {event["shipment_id"]: event.get("status") for event in events}
+    assert {last_statuses[name] for name in shipment_ids} == {"last"}

@@ -309,9 +309,8 @@ StatusOr<GroupPart> BuildGroupPart(const PartIdentity& identity,
   if (std::ranges::any_of(batches, &RowBatch::HasCommitVersions)) {
     for (const SortKey& key : keys) {
       const std::optional<uint64_t> version = batches[key.batch_index]->FindCommitVersion(key.row);
-      // Every feed window of this epoch covers the versions of the earlier ones.
-      const bool is_kept = version && GetEpoch(*version) < GetEpoch(identity.id.incarnation);
-      commit_versions.push_back(is_kept ? *version : group.commit_version);
+      // No row may exceed the manifest's head commit version, which a failed attempt can have done.
+      commit_versions.push_back(std::min(version.value_or(UINT64_MAX), group.commit_version));
     }
   }
   ASSIGN_OR_RETURN(group.part, Part::OpenFromMemory(EncodePart(final_identity, rows, order_versions,

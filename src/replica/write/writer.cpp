@@ -61,6 +61,35 @@ Status CheckNoLossSince(const ShardState& state, LogIndex checked_version) {
                    state.GetShardId(), checked_version);
 }
 
+// Whether no feed cursor can miss the rows of batch if they keep their commit versions. A restoring
+// shard has no cursor. No page passes a pending part, and its resolution ends every cursor of a
+// shard with losses, unless a coordinator of release 4.0 appends it.
+bool MayKeepCommitVersions(const Topology& topology, const ShardState& state,
+                           const RowBatch& batch) {
+  if (state.IsRestoring()) return true;
+  const auto is_release_4_0 = [](const proto::Process& process) {
+    return process.role() == proto::ROLE_COORDINATOR &&
+           process.binary_version().starts_with("4.0.");
+  };
+  const Manifest& manifest = state.GetManifest();
+  if (manifest.GetLosses().empty() ||
+      std::ranges::any_of(topology.GetMessage().processes(), is_release_4_0)) {
+    return false;
+  }
+  const auto& pending_parts = manifest.GetPendingParts();
+  auto match = pending_parts.end();
+  return std::ranges::all_of(batch.GetRows(), [&](RowView row) {
+    const auto has_row = [row](const auto& element) {
+      return element.second.visible_range.Contains(row.GetHash()) &&
+             element.second.part.time_range.Contains(row.GetTime());
+    };
+    if (match == pending_parts.end() || !has_row(*match)) {
+      match = std::ranges::find_if(pending_parts, has_row);
+    }
+    return match != pending_parts.end();
+  });
+}
+
 }  // namespace
 
 Writer::Writer(NodeContext& context, ShardState& state, CoordinatorSession& session,
@@ -177,7 +206,8 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
       is_small ? parse()
                : co_await RunOnWorker(context_.runtime.workers, Lane::kCompute, std::move(parse)));
 
-  if (const auto& versions = request.commit_versions(); !versions.empty() && state_.IsRestoring()) {
+  if (const auto& versions = request.commit_versions();
+      !versions.empty() && MayKeepCommitVersions(*context_.topology, state_, *batch)) {
     CO_RETURN_IF_ERROR(batch->KeepCommitVersions({versions.data(), size_t(versions.size())}));
   }
   batch->erasure_evidence = request.erasure_evidence();

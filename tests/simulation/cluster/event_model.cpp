@@ -139,7 +139,6 @@ void EventModel::SetStamp(ModelEvent& event, RowStamp stored_stamp) {
         std::min(int64_t(stored_stamp.order_version), *event.reorder_versions.begin());
   }
   event.order_versions.insert(stored_stamp.order_version);
-  event.commit_versions.insert(stored_stamp.commit_version);
   shipment.InsertEvent(event);
 }
 

@@ -44,8 +44,8 @@ struct ModelEvent {
   std::set<uint64_t> order_versions;
   // Its order version in each insert part. ManifestChecker::LoadAttempts fills it.
   std::set<std::pair<uint64_t, PartId>> attempts;
-  std::set<uint64_t> commit_versions;         // In those parts, and in the committed ones.
-  std::set<uint64_t> earlier_epoch_versions;  // Those from before the last recovery.
+  std::set<std::pair<uint64_t, PartId>> commit_versions;  // The same for its commit versions.
+  std::set<uint64_t> earlier_epoch_versions;              // Those from before the last recovery.
   // Above those of the shipment's events that were acknowledged before it was created.
   int64_t min_order_version = 0;
   int visible_entry_count = 0;  // Erasures do not hide an entry. Meaningless once it has expired.

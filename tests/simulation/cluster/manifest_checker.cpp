@@ -302,9 +302,7 @@ void ManifestChecker::LoadAttempts() {
       ModelEvent* const attempted = model_.FindEvent(row);
       if (attempted == nullptr) return true;
       attempted->attempts.emplace(row.stamp.order_version, id);
-      if (GetEpoch(row.stamp.commit_version) >= GetEpoch(id.incarnation)) {
-        attempted->commit_versions.insert(row.stamp.commit_version);
-      }
+      attempted->commit_versions.emplace(row.stamp.commit_version, id);
       return true;
     };
     const VisiblePart visible_part{*part, HashRange{}};
@@ -328,18 +326,21 @@ void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, Mod
         stamp.order_version <= stamp.commit_version ||
         (has_order_stamps_ && (IsClockOrder(stamp.order_version) ||
                                HasAttempt(event, stamp.order_version, entry.part.id)));
-    // A recovery keeps the commit version that the event had in an insert of an earlier epoch.
-    const auto is_earlier_version = [&] {
-      if (!event.commit_versions.contains(stamp.commit_version)) LoadAttempts();
-      return !IsErasureRow(event.GetRow()) &&
-             (stamp == RowStamp{} || event.commit_versions.contains(stamp.commit_version));
+    // A recovery and a salvage keep the commit version that the event had in an earlier insert.
+    const auto is_kept_version = [&] {
+      const auto is_earlier_insert = [&](const auto& insert) {
+        return insert.first == stamp.commit_version && insert.second != entry.part.id;
+      };
+      if (!may_invalidate_feed_ || IsErasureRow(event.GetRow())) return false;
+      if (std::ranges::none_of(event.commit_versions, is_earlier_insert)) LoadAttempts();
+      return stamp == RowStamp{} || std::ranges::any_of(event.commit_versions, is_earlier_insert);
     };
     is_valid = is_in_order && !IsClockOrder(stamp.commit_version) && is_below_later_rows &&
-               (GetEpoch(stamp.commit_version) < GetEpoch(entry.part.id.incarnation)
-                    ? is_earlier_version()
-                    : std::ranges::all_of(model_.ListLaterCommits(event.GetRow().GetShipmentId(),
-                                                                  stamp.commit_version),
-                                          is_in_part));
+               (std::ranges::all_of(
+                    model_.ListLaterCommits(event.GetRow().GetShipmentId(), stamp.commit_version),
+                    is_in_part) ||
+                is_kept_version());
+    event.commit_versions.emplace(stamp.commit_version, entry.part.id);
     model_.SetStamp(event, stamp);
   } else if (IsLowerOrder(stamp.order_version, event.stored_stamp.order_version)) {
     is_valid = stamp.commit_version == event.stamp.commit_version &&
