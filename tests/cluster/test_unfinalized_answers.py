@@ -1,9 +1,12 @@
 """With every node on the current release, cluster version 3 answers as version 4 does."""
 
+import subprocess
+
 import pytest
 
 from harness.api import decode_ndjson
 from harness.cluster import reserve_cluster
+from harness.commands import BINARY_PATH
 from harness.events import make_event
 from harness.operations import run_operation, set_settings, wait_for_operation
 from harness.releases import get_previous_binary
@@ -59,6 +62,23 @@ def test_replica_of_the_previous_release_continues_no_read_in_another_order(clus
         assert [event["eta"] for event in page["events"]] == TIMES[1 : 1 + limit]
     response = api.send_request("GET", "/v1/export", None, TIMELINE_ORDER_HEADERS)
     assert response.headers["Waybill-Cursor-Format"] == "e1"
+
+
+def test_export_resumes_within_ties_on_a_node_that_is_rolled_back(cluster):
+    api = cluster.get_api("node-0")
+    # They exceed the buffers of the socket and the pipe.
+    events = [make_event("A", i // 150, status=str(i), text="x" * 100_000) for i in range(300)]
+    for index in range(0, len(events), 50):
+        api.save_events(events[index : index + 50])
+    arguments = [BINARY_PATH, "export", "--consistency=strong", "--endpoint", api.url]
+    with subprocess.Popen(arguments, stdout=subprocess.PIPE) as process:
+        output = process.stdout.read(1_000_000)
+        cluster.kill_processes("node-0")
+        cluster.run_command("local", "start", "node-0", "--binary", get_previous_binary())
+        output += process.stdout.read()
+    assert process.returncode == 0
+    statuses = [int(event["status"]) for event in decode_ndjson(output.decode())]
+    assert sorted(statuses) == list(range(len(events)))
 
 
 def test_unfinalized_restore_declares_its_uncertain_counts(cluster, tmp_path):

@@ -4,7 +4,10 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <list>
 #include <optional>
+#include <set>
+#include <vector>
 
+#include "common/hash.h"
 #include "event/event_limits.h"
 #include "gateway/cursor.h"
 #include "http/http_message.h"
@@ -87,21 +90,40 @@ class ResumePosition {
     cursor_format_ = cursor_format;
     const std::string_view last_line = RemoveLastLine(lines);
     const std::string_view key = GetTieKey(last_line);
-    uint64_t tie_count = 1;
-    bool has_only_ties = true;
-    while (!lines.empty() && (has_only_ties = RemoveLastLine(lines).starts_with(key))) ++tie_count;
-    tie_count_ = tie_count + (has_only_ties && last_line_.starts_with(key) ? tie_count_ : 0);
+    if (!last_line_.starts_with(key)) {
+      tie_checksums_.clear();
+      should_restart_ties_ = false;
+    }
+    for (std::string_view line = last_line; line.starts_with(key); line = RemoveLastLine(lines)) {
+      tie_checksums_.push_back(ComputeChecksum(line));
+      if (lines.empty()) break;
+    }
     last_line_ = last_line;
   }
 
   // Empty before the first line.
   StatusOr<std::string> ComputeCursor() const {
-    if (tie_count_ == 0) return "";
-    ASSIGN_OR_RETURN(const std::string cursor, ComputeExportCursor(last_line_, cursor_format_));
-    return cursor + FormatTieCount(cursor_format_ == kRowOrderFormat ? 0 : tie_count_);
+    if (tie_checksums_.empty()) return "";
+    const std::string_view format = should_restart_ties_ ? kRowOrderFormat : cursor_format_;
+    ASSIGN_OR_RETURN(std::string cursor, ComputeExportCursor(last_line_, format));
+    if (should_restart_ties_)
+      cursor.replace(kTieBreakerOffset, kTieBreakerSize, kTieBreakerSize, '0');
+    return cursor + FormatTieCount(format == kRowOrderFormat ? 0 : tie_checksums_.size());
+  }
+
+  // Makes the cursor one that release 3 continues, from the first tie of the last line.
+  void RestartTies() { should_restart_ties_ = true; }
+  // The checksums of the received lines that follow the cursor.
+  std::multiset<uint64_t> ListRepeatedLines() const {
+    if (!should_restart_ties_) return {};
+    return {tie_checksums_.begin(), tie_checksums_.end()};
   }
 
  private:
+  // Within a cursor, after the format and the time.
+  static constexpr size_t kTieBreakerOffset = 18;
+  static constexpr size_t kTieBreakerSize = 32;
+
   static std::string_view RemoveLastLine(std::string_view& lines) {
     lines.remove_suffix(1);
     const std::string_view line = lines.substr(lines.rfind('\n') + 1);
@@ -117,8 +139,29 @@ class ResumePosition {
 
   std::string last_line_;
   std::string cursor_format_;
-  uint64_t tie_count_ = 0;  // Of the lines with the shipment and the time of last_line_.
+  // Of the lines with the shipment and the time of last_line_.
+  std::vector<uint64_t> tie_checksums_;
+  bool should_restart_ties_ = false;
 };
+
+// Returns lines without those whose checksums it can remove from repeated_lines.
+std::string DropRepeatedLines(std::string_view lines, std::multiset<uint64_t>& repeated_lines) {
+  std::string new_lines;
+  while (!lines.empty()) {
+    const std::string_view line = lines.substr(0, lines.find('\n'));
+    lines.remove_prefix(line.size() + 1);
+    if (repeated_lines.extract(ComputeChecksum(line)).empty()) new_lines.append(line) += '\n';
+  }
+  return new_lines;
+}
+
+// Release 3 does not know the format e2, and its errors have no reason code.
+bool IsUnknownCursorFormat(const Status& status) {
+  const std::string message(GetMessage(status));
+  return absl::IsInvalidArgument(status) &&
+         message.find(fmt::format("cursor \"{}", kTimelineOrderFormat)) != std::string_view::npos &&
+         message.find("is not an export cursor") != std::string_view::npos;
+}
 
 // Opens a new stream when the latest one fails or stalls. A stalled stream stays open, since its
 // page may be as slow on every endpoint. The first stream that delivers a line cancels the others.
@@ -162,10 +205,19 @@ class ExportReceiver {
 
   Task<> RunStream(Stream& stream) {
     const TimePoint start_time = clock_.GetTime();
+    std::multiset<uint64_t> repeated_lines = position_.ListRepeatedLines();
     LineSplitter splitter([&](std::string_view lines) {
-      return AddLines(stream, lines, splitter.GetCursorFormat());
+      if (repeated_lines.empty()) return AddLines(stream, lines, splitter.GetCursorFormat());
+      const std::string new_lines = DropRepeatedLines(lines, repeated_lines);
+      return new_lines.empty() ? OkStatus()
+                               : AddLines(stream, new_lines, splitter.GetCursorFormat());
     });
     Status status = co_await FetchStream(stream, splitter);
+    if (IsUnknownCursorFormat(status)) {
+      position_.RestartTies();
+      stream.has_ended = true;
+      co_return RequestResume(status);
+    }
     // Until a body starts, the client itself retries for the rest of the timeout. One paused node
     // may have used it up, so the first attempt that times out is not the last.
     const bool has_timed_out =
