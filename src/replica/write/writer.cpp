@@ -71,12 +71,11 @@ bool MayKeepCommitVersions(const Topology& topology, const ShardState& state,
     return process.role() == proto::ROLE_COORDINATOR &&
            process.binary_version().starts_with("4.0.");
   };
-  const Manifest& manifest = state.GetManifest();
-  if (manifest.GetLosses().empty() ||
+  if (state.GetManifest().GetLosses().empty() ||
       std::ranges::any_of(topology.GetMessage().processes(), is_release_4_0)) {
     return false;
   }
-  const auto& pending_parts = manifest.GetPendingParts();
+  const auto& pending_parts = state.GetManifest().GetPendingParts();
   auto match = pending_parts.end();
   return std::ranges::all_of(batch.GetRows(), [&](RowView row) {
     const auto has_row = [row](const auto& element) {
