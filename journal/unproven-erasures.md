@@ -36,7 +36,9 @@ The options that were not chosen were rejected by reasoning, and not built.
 - A refused erasure that no replica has decided, and that covers no later event, still takes effect late, as any request without an answer may. It then
   removes only events that were first written before it.
 - If a failed attempt and an acknowledged write of one shipment, one of them an erasure, are both missing from the log, the first to be inserted again wins.
-  Both histories leave the same parts, built on the same head.
+  I took the two histories for indistinguishable, but a tester showed that `recover` often knows the holders. It now [defers](bugs/recover-prefers-refused-erasure.md)
+  an erasure that had too few. The race remains beside an absent or full replica, for an attempt with two holders, for a failed event that was built after an
+  acknowledged erasure, and in the confirmation of a shard, which surveys no holders.
 - An event that a restore or a mirror inserts keeps its source's order version, so it counts as written at that time.
 - A relay can combine an erasure and a covered event in one request, and so in one part. A reinsertion sends the erasures of each 256 KiB first.
 - A writer of release 4.0 ignores the evidence.

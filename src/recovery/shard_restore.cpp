@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/log.h"
+#include "event/erasure.h"
 #include "part/row_order.h"
 #include "recovery/copy_scanner.h"
 #include "recovery/hash_range_set.h"
@@ -101,8 +102,9 @@ class QuarantineRestore {
     // failed attempts wait for a later listing, so that the copy which committed comes first.
     std::ranges::stable_sort(entries_, {}, [](const auto& entry) { return entry.record.time_us; });
     ReportEntryCount();
-    const auto is_uncommitted = [](const QuarantineEntry& entry) {
-      return entry.record.cause.reason == QuarantineReason::kUncommitted;
+    const auto is_uncommitted = [this](const QuarantineEntry& entry) {
+      return entry.record.cause.reason == QuarantineReason::kUncommitted ||
+             deferred_ids_.contains(entry.id);
     };
     const auto is_untried = [&](const QuarantineEntry& entry) {
       return !is_uncommitted(entry) && !failed_ids_.contains(entry.id);
@@ -161,19 +163,34 @@ class QuarantineRestore {
     co_return result;
   }
 
+  // An insert part that is not pending has had too few holders to commit, or is stored already. Its
+  // erasures wait until every replica has inserted the later events, for which the writer omits
+  // them.
+  bool ShouldDeferErasures(PartId id) const {
+    return should_defer_ && id.GetOrigin() != PartOrigin::kMerge &&
+           !scope_.reporting_shard->GetManifest().GetPendingParts().contains(id);
+  }
+
   Task<> RestoreEntries() {
     while (!entries_.empty()) {
       const QuarantineEntry entry = std::move(entries_.back());
       entries_.pop_back();
       Status write_error;
+      const auto is_selected = [&](RowView row) {
+        if (!IsErasureRow(row) || !ShouldDeferErasures(entry.record.part_id)) return true;
+        deferred_ids_.insert(entry.id);
+        return false;
+      };
       const StatusOr<RestoreCounts> counts = co_await RestoreQuarantineEntry(
           context_.runtime, entry,
           {.cluster_id = context_.topology->GetClusterId(),
            .hash_range = scope_.hash_range,
            .get_cutoff = [this] { return context_.topology->GetCutoff(); },
+           .is_selected = is_selected,
            .order = CanLowerOrder() ? &order_ : nullptr},
           [&](ReinsertedRows rows) { return WriteRowsAndKeepError(std::move(rows), write_error); });
       const Status status = counts.ok() ? counts->io_error : counts.status();
+      if (status.ok() && should_defer_ && deferred_ids_.contains(entry.id)) continue;
       if (status.ok() && counts->description && counts->unreadable_count == 0 &&
           counts->omitted_erasure_count == 0) {
         reinserted_parts_[counts->description->info.id] = counts->description->info;
@@ -201,7 +218,8 @@ class QuarantineRestore {
   OrderRestorer order_{context_, write_rows_};
   std::vector<QuarantineEntry> entries_;
   std::set<std::string> restored_ids_;
-  std::set<std::string> failed_ids_;  // Of the entries that could not be read.
+  std::set<std::string> failed_ids_;    // Of the entries that could not be read.
+  std::set<std::string> deferred_ids_;  // Of those whose erasures wait for the second turn.
   ReinsertedParts reinserted_parts_;
   bool should_defer_ = false;
   bool has_deferred_entries_ = false;

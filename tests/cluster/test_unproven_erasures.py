@@ -1,6 +1,7 @@
 """An erasure that may never have committed is repeated only if that removes no later event."""
 
 import json
+import os
 import shutil
 import signal
 
@@ -25,8 +26,11 @@ def cluster(new_cluster):
     return new_cluster
 
 
-def write_around_refused_erasure(cluster, writer_signal):
-    """Return the former writer, which has got writer_signal, and the other nodes."""
+def write_around_refused_erasure(cluster, writer_signal, should_crash=False):
+    """Return the former writer, which has got writer_signal, and the other nodes.
+
+    With should_crash, every process is killed before the last commit reaches a journal.
+    """
     cluster.get_api().save_events(EVENTS[:5])
     writer_name = cluster.get_status()["shards"][0]["writer"]
     other_names = sorted({*NODE_NAMES} - {writer_name})
@@ -40,7 +44,12 @@ def write_around_refused_erasure(cluster, writer_signal):
             cluster.send_signal(writer_signal, writer_name)
             cluster.kill_processes(*other_names)
     cluster.start_processes(*other_names)
-    cluster.get_api(other_names[0]).save_events(EVENTS[5:])
+    api, pids = cluster.get_api(other_names[0]), cluster.get_pids()
+    api.save_events(EVENTS[5:])
+    if should_crash:
+        for pid in pids.values():
+            os.kill(pid, signal.SIGSTOP)
+        cluster.kill_processes(*pids)
     return writer_name, other_names
 
 
@@ -51,6 +60,14 @@ def test_restart_of_the_cluster_commits_no_refused_erasure(cluster):
     api = cluster.get_api(other_names[0])
     api.save_events(make_batch(1))
     assert api.get_timeline("S1")["events"] == EVENTS
+
+
+def test_recover_inserts_acknowledged_events_before_a_refused_erasure(cluster):
+    write_around_refused_erasure(cluster, signal.SIGKILL, should_crash=True)
+    erase_etcd(cluster)
+    cluster.start_processes(*cluster.list_processes().keys() - cluster.get_pids().keys())
+    cluster.run_command("recover")
+    assert cluster.get_api().get_timeline("S1")["events"] == EVENTS
 
 
 @pytest.mark.soak
