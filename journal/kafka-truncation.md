@@ -33,6 +33,8 @@ stores no event twice. The library's automatic commit is off, so the command cho
 
 - Twice the fetch traffic, a second connection to each broker, and 16 bytes for each uncommitted record.
 - A rebalance no longer commits first, so the next owner repeats about a second of records.
+- A second read that gets nothing for 3 s is abandoned, so that an unreachable partition does not block the others. With that constant, a tester's link of 50 Mbit/s
+  never completed a fetch of a backlog, and nothing was committed. The timeout now doubles, up to 192 s, which then also delays the commits beside a dead leader.
 - If compaction removes the record before the committed offset, the partition is sent again.
 - With `auto.offset.reset=latest`, an offset that is out of range now leads to the earliest record, not past the unread ones.
 

@@ -4,7 +4,9 @@ import contextlib
 import json
 import socket
 import threading
+import time
 
+import confluent_kafka
 import pytest
 
 from harness.commands import start_waybill
@@ -28,7 +30,7 @@ def forward_frames(source, destination, convert_frame):
 
 
 @contextlib.contextmanager
-def replace_log(broker_address, is_replaced):
+def replace_log(broker_address, is_replaced, fetch_delay_seconds=0):
     """Yield the address of a proxy that serves OTHER_TOPIC as TOPIC once is_replaced is set."""
     host, broker_port = broker_address.split(":")
     names = encode_string(TOPIC), encode_string(OTHER_TOPIC)
@@ -38,6 +40,8 @@ def replace_log(broker_address, is_replaced):
         return frame.replace(*names, 1) if is_read and is_replaced.is_set() else frame
 
     def convert_response(frame):
+        if b"shipment_id" in frame:
+            time.sleep(fetch_delay_seconds)
         addresses = (host.encode() + int(each).to_bytes(4, "big") for each in (broker_port, port))
         return frame.replace(*addresses).replace(*reversed(names), 1)
 
@@ -130,3 +134,14 @@ def test_truncation_after_the_committed_offset_skips_no_record(kafka, flags, is_
             wait_for_commit(kafka, 5)
     assert all(event["shipment_id"].encode() in b"".join(stored_bodies) for event in new_events)
     assert "reading it again from offset 2" in command.read_stderr()
+
+
+def test_offset_is_committed_if_each_fetch_is_slow(api, kafka, is_replaced, tmp_path):
+    # The proxy finds the record only if it is not compressed.
+    producer = confluent_kafka.Producer({"bootstrap.servers": kafka.address})
+    producer.produce(TOPIC, json.dumps(make_batch(1)[0]), partition=0)
+    assert producer.flush(TIMEOUT_SECONDS) == 0
+    with replace_log(kafka.address, is_replaced, fetch_delay_seconds=3.5) as address:
+        flags = [address if flag == kafka.address else flag for flag in kafka.flags]
+        with start_waybill(tmp_path / "ingest", "ingest", *flags, "--endpoint", api.url):
+            wait_for_commit(kafka, 1)

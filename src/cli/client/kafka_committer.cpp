@@ -21,6 +21,8 @@ constexpr std::chrono::seconds kCommitInterval(1);
 // A log that has been replaced up to exactly the consumer's offset gives it no record.
 constexpr std::chrono::seconds kIdleCheckInterval(30);
 constexpr int kRequestTimeoutMs = 3000;
+// Above twice the library's default socket.timeout.ms: an abandoned fetch may precede the next one.
+constexpr int kMaxReadTimeoutMs = 64 * kRequestTimeoutMs;
 // 64 MiB. The records whose digests do not fit are sent again.
 constexpr size_t kMaxDigestsPerPartition = size_t{1} << 22;
 
@@ -88,8 +90,11 @@ std::optional<RecordDigest> ParseAnchor(const rd_kafka_topic_partition_t& commit
   return RecordDigest{commit.offset - 1, *digest};
 }
 
-// After an error, checks have what was read until then.
-Status ReadPartitions(rd_kafka_t& reader, const std::string& topic, PartitionChecks& checks) {
+// After an error, checks have what was read until then. A timeout keeps an unreachable partition
+// from blocking the others. It also abandons a slow fetch, so timeout_ms then doubles.
+Status ReadPartitions(rd_kafka_t& reader, const std::string& topic, PartitionChecks& checks,
+                      int& timeout_ms) {
+  const auto start_time = steady_clock::now();
   const KafkaPartitionList unfinished(rd_kafka_topic_partition_list_new(int(checks.size())));
   for (const auto& [partition, check] : checks) {
     rd_kafka_topic_partition_list_add(unfinished.get(), topic.c_str(), partition)->offset =
@@ -99,8 +104,11 @@ Status ReadPartitions(rd_kafka_t& reader, const std::string& topic, PartitionChe
   const absl::Cleanup unassign = [&reader] { rd_kafka_assign(&reader, nullptr); };
   Status status;
   while (unfinished->cnt > 0) {
-    const KafkaMessage message(rd_kafka_consumer_poll(&reader, kRequestTimeoutMs));
-    if (!message) return ConvertError(RD_KAFKA_RESP_ERR__TIMED_OUT, "read records again");
+    const KafkaMessage message(rd_kafka_consumer_poll(&reader, timeout_ms));
+    if (!message) {
+      timeout_ms = std::min(2 * timeout_ms, kMaxReadTimeoutMs);
+      return ConvertError(RD_KAFKA_RESP_ERR__TIMED_OUT, "read records again");
+    }
     const bool is_end = message->err == RD_KAFKA_RESP_ERR__PARTITION_EOF;
     if (!is_end) status.Update(ConvertError(message->err, "read records again"));
     const auto found = checks.find(message->partition);
@@ -119,12 +127,15 @@ Status ReadPartitions(rd_kafka_t& reader, const std::string& topic, PartitionChe
     }
     rd_kafka_topic_partition_list_del(unfinished.get(), topic.c_str(), message->partition);
   }
+  if (steady_clock::now() - start_time < std::chrono::milliseconds(kRequestTimeoutMs)) {
+    timeout_ms = kRequestTimeoutMs;
+  }
   return status;
 }
 
 // Accounts for the records that the second read has not found.
 Status CompleteCheck(rd_kafka_t& reader, const std::string& topic, int32_t partition,
-                     PartitionCheck& check) {
+                     PartitionCheck& check, int timeout_ms) {
   if (check.has_anchor && (check.last_verified || check.unsent_offset || check.stored.empty())) {
     return OkStatus();
   }
@@ -132,7 +143,7 @@ Status CompleteCheck(rd_kafka_t& reader, const std::string& topic, int32_t parti
   int64_t end_offset = 0;
   RETURN_IF_ERROR(
       ConvertError(rd_kafka_query_watermark_offsets(&reader, topic.c_str(), partition,
-                                                    &first_offset, &end_offset, kRequestTimeoutMs),
+                                                    &first_offset, &end_offset, timeout_ms),
                    "get the first offset"));
   if (!check.has_anchor && check.start_offset >= first_offset) {
     check.unsent_offset = first_offset;
@@ -170,6 +181,7 @@ KafkaCommitter::KafkaCommitter(rd_kafka_t& member, KafkaConsumer reader, std::st
     : member_(member),
       reader_(std::move(reader)),
       topic_(std::move(topic)),
+      read_timeout_ms_(kRequestTimeoutMs),
       thread_([this] { RunCommitLoop(); }) {}
 
 KafkaCommitter::~KafkaCommitter() {
@@ -247,11 +259,11 @@ Status KafkaCommitter::CommitVerifiedOffsets(bool includes_idle_partitions) {
   }
   if (checks.empty()) return status;
 
-  status.Update(ReadPartitions(*reader_, topic_, checks));
+  status.Update(ReadPartitions(*reader_, topic_, checks, read_timeout_ms_));
   const KafkaPartitionList commits(rd_kafka_topic_partition_list_new(int(checks.size())));
   for (auto& [partition, check] : checks) {
     if (!check.has_response) continue;
-    Status check_status = CompleteCheck(*reader_, topic_, partition, check);
+    Status check_status = CompleteCheck(*reader_, topic_, partition, check, read_timeout_ms_);
     if (check_status.ok() && check.unsent_offset) {
       {
         const std::scoped_lock lock(mutex_);

@@ -51,6 +51,7 @@ class KafkaCommitter {
   std::condition_variable stop_condition_;
   bool is_stopping_ = false;
   RecordDigests stored_records_;  // Ascending, and not known to be committed.
+  int read_timeout_ms_;           // For the next record of a second read.
   std::thread thread_;
 };
 
