@@ -52,7 +52,8 @@ The model permits a false gap and reordering in one case: `copytruncate` of a fi
 | Reject every such row | It loses a valid event at each rotation. |
 | **Reject it if its first cell is shorter than an earlier one, and none had its shape** | Chosen. The shape is the size, and whether the first byte is a digit. For ids or times of one width it is exact. |
 
-The shapes are two words in the position, sampled from up to 64 rows of each batch. A valid row is rejected only if it is the first with its shape.
+The shapes are two words in the position. A valid row is rejected only if it is the first with its shape. I first sampled 64 lines of each batch, and a
+tester showed both errors: a backlog's later shapes were missed, and a line within a quoted cell counted as a row.
 
 ## What no rule can decide
 

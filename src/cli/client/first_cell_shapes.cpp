@@ -7,9 +7,6 @@
 namespace waybill {
 namespace {
 
-// Of each batch. A log that is read as it grows has smaller batches.
-constexpr size_t kMaxSampledRowCount = 64;
-
 size_t GetMaskIndex(std::string_view row) { return absl::ascii_isdigit(row.front()) ? 1 : 0; }
 
 uint64_t GetSizeBit(std::string_view row, char delimiter) {
@@ -18,14 +15,9 @@ uint64_t GetSizeBit(std::string_view row, char delimiter) {
 
 }  // namespace
 
-void FirstCellShapes::AddRows(std::string_view text, std::string_view header, char delimiter) {
-  for (size_t count = 0; count < kMaxSampledRowCount && !text.empty(); ++count) {
-    const std::string_view row = text.substr(0, text.find('\n'));
-    text.remove_prefix(std::min(row.size() + 1, text.size()));
-    if (row.find(delimiter) == std::string_view::npos || row.find(header) != std::string_view::npos)
-      continue;
-    size_masks[GetMaskIndex(row)] |= GetSizeBit(row, delimiter);
-  }
+void FirstCellShapes::AddRow(std::string_view row, char delimiter) {
+  if (row.find(delimiter) == std::string_view::npos) return;
+  size_masks[GetMaskIndex(row)] |= GetSizeBit(row, delimiter);
 }
 
 bool FirstCellShapes::MayBeCutRow(std::string_view row, char delimiter) const {

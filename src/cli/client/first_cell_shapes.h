@@ -11,8 +11,7 @@ namespace waybill {
 
 // The shape of a cell is its size, and whether it starts with a digit.
 struct FirstCellShapes {
-  // Adds those of the first lines of text, other than header.
-  void AddRows(std::string_view text, std::string_view header, char delimiter);
+  void AddRow(std::string_view row, char delimiter);
   // Whether no added cell has the shape of row's first one, and some cell is longer.
   bool MayBeCutRow(std::string_view row, char delimiter) const;
   bool operator==(const FirstCellShapes&) const = default;

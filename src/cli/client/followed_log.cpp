@@ -218,7 +218,7 @@ class FollowedLog final : public BatchStream {
                        "{}: --follow needs one event on each line, not a JSON array", path_);
     }
     const bool has_record = batch.ok() && !batch->body.empty();
-    if (has_record || !is_first_line_suspect_) AdvancePosition();
+    if (has_record || !is_first_line_suspect_) AdvancePosition(batch.ok() ? &*batch : nullptr);
     if (!batch.ok()) return FinishFile();
     if (!has_record) return batch;
     if (absl::IsDataLoss(batch->event_error)) ReportNulRange(batch->positions.GetOrigin(0).line);
@@ -232,7 +232,8 @@ class FollowedLog final : public BatchStream {
     return batch;
   }
 
-  void AdvancePosition() {
+  // batch has the records up to the reader's position, or is null if there are none.
+  void AdvancePosition(const InputBatch* batch) {
     const BatchReader::Position end = reader_->GetPosition();
     const uint64_t offset = source_->GetTextOffset(end.offset);
     if (offset <= cursor_->GetOffset()) return;
@@ -249,9 +250,10 @@ class FollowedLog final : public BatchStream {
       const FollowPosition& previous = tracker_.GetLastPosition();
       position.live_inode = selection_.is_live ? selection_.tracked->id.inode : previous.live_inode;
       position.first_cell_shapes = previous.first_cell_shapes;
-      if (!is_first_line_suspect_) {
-        position.first_cell_shapes.AddRows(cursor_->GetText().substr(0, size), header->text,
-                                           header->delimiter);
+      if (batch != nullptr && batch->event_error.ok() && !is_first_line_suspect_) {
+        for (size_t index = 0; index < batch->record_offsets.size(); ++index) {
+          position.first_cell_shapes.AddRow(batch->GetRecordText(index), header->delimiter);
+        }
       }
     }
     position.prefix = cursor_->ConsumeText(size);

@@ -115,7 +115,9 @@ TEST_F(FollowedLogTest, RowThatGrowsAfterItsRejectionIsReadWhole) {
 }
 
 TEST_F(FollowedLogTest, FirstRowAfterATruncationNeedsTheShapeOfAnEarlierOne) {
-  AppendText(path_, "shipment_id,event_time\nS12,1\nS1234,2\n");
+  std::string rows;
+  for (int count = 0; count < 100; ++count) rows += "S1234,1\n";
+  AppendText(path_, "shipment_id,event_time\n" + rows + "S12,\"a\n221,b\"\n");
   FollowLog();
   int copy_number = 0;
   const auto truncate_and_follow = [&](std::string_view text) {
