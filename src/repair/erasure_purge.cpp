@@ -239,10 +239,12 @@ Task<Status> ErasurePurgeService::PurgeShard(ShardId shard_id, ErasureVersions& 
   co_return MakeWaitError(part_count, fmt::format("parts of shard {} wait for a merge", shard_id));
 }
 
-// A rewrite of an index takes long, so a node with the same shards and erasures repeats none.
+// A rewrite of an index takes long, so a node repeats none for the same erasures, unless a replica
+// may have come and left meanwhile.
 Task<Status> ErasurePurgeService::PurgeIndexes(Job& job, const ErasureVersions& versions) {
   const bool is_seeding = std::ranges::any_of(replicas_.ListStates(), &ShardState::IsSeeding);
-  if (std::exchange(index_versions_, versions) != versions || is_seeding) ++index_purge_number_;
+  const std::pair current(versions, FindLastShardChange(context_->topology->GetMessage()));
+  if (std::exchange(index_versions_, current) != current || is_seeding) ++index_purge_number_;
   const uint64_t purge_number = index_purge_number_;
   co_return co_await RepeatIndexCheck(job,
                                       [&] { return replicas_.RemoveErasedValues(purge_number); });

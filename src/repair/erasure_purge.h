@@ -62,9 +62,10 @@ class ErasurePurgeService {
   ReplicaSet& replicas_;
   Router& router_;
   NodeContext* context_ = nullptr;
-  std::deque<std::shared_ptr<Job>> jobs_;          // Oldest first.
-  ErasureVersions live_part_versions_;             // Of the last first stage that has succeeded.
-  std::optional<ErasureVersions> index_versions_;  // Of index_purge_number_.
+  std::deque<std::shared_ptr<Job>> jobs_;  // Oldest first.
+  ErasureVersions live_part_versions_;     // Of the last first stage that has succeeded.
+  // Of index_purge_number_, with the last change of any shard's replicas.
+  std::optional<std::pair<ErasureVersions, LogIndex>> index_versions_;
   uint64_t index_purge_number_ = 0;
   bool is_purging_quarantine_ = false;
   TaskScope tasks_;

@@ -247,6 +247,22 @@ def test_purge_removes_the_hashes_of_erased_values(new_cluster):
         assert orders.query({"customer_id": values}, name) == events[2:]
 
 
+def test_purge_rewrites_an_index_after_a_replica_has_come_and_left(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 2)
+    events = [make_event(f"S{index}", customer_id=f"phone-{index}") for index in range(40)]
+    save_and_merge_events(cluster, events)
+    cluster.run_command("index", "add", "customer_id", "--wait")
+    cluster.run_command("erase", "none", "--wait")
+    name = cluster.list_replica_nodes(0)[0]
+    flags = "--shard", cluster.get_status()["shards"][1]["id"], "--node", name
+    for action in "add", "remove":
+        run_operation(cluster, "replica", action, *flags)
+    runs = {path for path in list_index_files(cluster, name) if path.suffix == ".run"}
+    cluster.run_command("erase", "none", "--wait")
+    assert runs and runs.isdisjoint(list_index_files(cluster, name))
+
+
 def test_build_heals_a_damaged_part(new_cluster):
     cluster = new_cluster
     cluster.bring_up("--shards", 1)
