@@ -61,7 +61,7 @@ The histories differ from the moment at which the owner acts, and from there on 
 | the owner | result |
 |---|---|
 | Is the target of the restore | The restore is refused. |
-| Begins a backup | It marks the record as disputed, and restores and `backup verify` are refused. If the backup finds no event that the record covers, its descriptor lists the record, which ends the dispute. |
+| Begins a backup | It marks the record as disputed, and restores and `backup verify` are refused. If the backup finds no event that the record covers, its descriptor lists the record, and it can be restored. The earlier ones stay refused: a tester found that they can have events which the owner has since expired. |
 
 I first meant to ignore a disputed record. But a replaced owner that returns and runs its nightly backup once would then bring erased events back.
 Until the owner acts, a restore states how many events it has omitted as erased. The backup still has them.

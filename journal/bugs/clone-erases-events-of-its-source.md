@@ -7,4 +7,4 @@ Found by an independent model tester. Narrowed; [erasure-lifetime.md](../erasure
 - **Fix.** They are marked. A restore into the owner refuses them, and so do every restore and `backup verify` once the owner has begun a backup. A record that
   arrives during the owner's backup fails it, instead of being listed unchecked.
 - **Cost.** Two more listings of `erasures/` for each backup, and one for each task of a restore.
-- **Test.** `test_only_a_restored_cluster_records_erasures_in_another_directory`, `ForeignRecordIsDisputedUntilABackupListsIt`.
+- **Test.** `test_only_a_restored_cluster_records_erasures_in_another_directory`, `DisputedRecordIsRefusedForEachBackupThatDoesNotListIt`.

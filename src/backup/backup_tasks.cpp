@@ -225,7 +225,8 @@ Task<Status> RunRestoreTask(const BackupTaskContext& context,
   StatusOr<LoadedBackup> backup = co_await RunOnDirectory(context, &LoadBackup);
   if (!backup.ok()) co_return AddMountHint(backup.status());
   // Every node runs this check, because a range may go to one of release 3, which ignores erasures.
-  CO_RETURN_IF_ERROR(co_await CheckErasureRecords(context, request.min_erasure_record_count()));
+  CO_RETURN_IF_ERROR(co_await CheckErasureRecords(context, backup->descriptor,
+                                                  request.min_erasure_record_count()));
   if (request.kind() == proto::BACKUP_TASK_KIND_CHECK_DESCRIPTOR) co_return OkStatus();
   CO_RETURN_IF_ERROR(
       co_await ImportUsedOffsets(context, backup->descriptor, request.allows_other_tzdata()));

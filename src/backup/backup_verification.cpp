@@ -69,8 +69,8 @@ Task<StatusOr<BackupVerification>> VerifyBackup(
       [directory, descriptor] { return VerifyRecordedErasures(directory, descriptor); });
   for (const Status& error : errors) verifier.AddResult(error);
   CO_RETURN_IF_ERROR(verifier.access_error);
-  CO_RETURN_IF_ERROR(co_await RunOnWorker(workers, Lane::kBackup, [directory] {
-    return CheckNoRecordIsDisputed(directory, /*is_restored_into_owner=*/false);
+  CO_RETURN_IF_ERROR(co_await RunOnWorker(workers, Lane::kBackup, [directory, descriptor] {
+    return CheckNoRecordIsDisputed(directory, descriptor, /*is_restored_into_owner=*/false);
   }));
   co_return std::move(verifier.result);
 }

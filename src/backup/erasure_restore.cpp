@@ -94,7 +94,8 @@ Status CheckErasureFeature(const BackupTaskContext& context) {
 
 }  // namespace
 
-Task<Status> CheckErasureRecords(const BackupTaskContext& context, uint64_t min_count) {
+Task<Status> CheckErasureRecords(const BackupTaskContext& context,
+                                 const proto::BackupDescriptor& descriptor, uint64_t min_count) {
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
                       co_await context.worker.RunJob([directory = context.directory] {
                         return ListErasureRecords(directory);
@@ -107,9 +108,10 @@ Task<Status> CheckErasureRecords(const BackupTaskContext& context, uint64_t min_
   }
   if (names.empty()) co_return OkStatus();
   const bool is_owner = context.directory.GetClusterId() == context.node.topology->GetClusterId();
-  CO_RETURN_IF_ERROR(co_await context.worker.RunJob([directory = context.directory, is_owner] {
-    return CheckNoRecordIsDisputed(directory, is_owner);
-  }));
+  CO_RETURN_IF_ERROR(
+      co_await context.worker.RunJob([directory = context.directory, descriptor, is_owner] {
+        return CheckNoRecordIsDisputed(directory, descriptor, is_owner);
+      }));
   co_return CheckErasureFeature(context);
 }
 

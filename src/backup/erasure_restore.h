@@ -8,7 +8,8 @@ namespace waybill {
 
 // Fails if this node sees fewer than min_count erasure records, a disputed one, or any in a cluster
 // whose version has no erasures.
-Task<Status> CheckErasureRecords(const BackupTaskContext& context, uint64_t min_count);
+Task<Status> CheckErasureRecords(const BackupTaskContext& context,
+                                 const proto::BackupDescriptor& descriptor, uint64_t min_count);
 
 // The concatenated rows are erasures within hash_range that the directory has, and the cluster
 // lacks. Fails if one covers a stored event, which a restore of the running backup would omit.

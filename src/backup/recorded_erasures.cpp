@@ -65,9 +65,10 @@ struct UnconfirmedRecord {
   bool is_disputed = false;
 };
 
-// The foreign records that no descriptor lists. A backup that lists one has checked that it covers
-// no event of the owner.
-StatusOr<std::vector<UnconfirmedRecord>> ListUnconfirmedRecords(const BackupDirectory& directory) {
+// The foreign records that list lacks. A backup that lists one has checked that it covers none of
+// its own events, which says nothing about those that only an earlier backup has.
+StatusOr<std::vector<UnconfirmedRecord>> ListUnconfirmedRecords(
+    const BackupDirectory& directory, const proto::ErasureRecordList& list) {
   ASSIGN_OR_RETURN(const auto files, directory.ListFiles(kSubdirectory));
   std::set<std::string> names;
   for (const DirectoryEntry& file : files) names.insert(file.name);
@@ -78,8 +79,6 @@ StatusOr<std::vector<UnconfirmedRecord>> ListUnconfirmedRecords(const BackupDire
   std::erase_if(foreign_names,
                 [&](const std::string& name) { return !has_marker(name, kForeignMarkerSuffix); });
   std::vector<UnconfirmedRecord> records;
-  if (foreign_names.empty()) return records;
-  ASSIGN_OR_RETURN(const proto::ErasureRecordList list, ReadLatestRecordList(directory));
   for (const std::string& name : list.names()) foreign_names.erase(name);
   records.reserve(foreign_names.size());
   for (const std::string& name : foreign_names) {
@@ -228,7 +227,7 @@ Status RecordForeignErasures(const BackupDirectory& directory, std::string_view 
 }
 
 StatusOr<bool> DisputeForeignRecords(const BackupDirectory& directory) {
-  ASSIGN_OR_RETURN(std::vector<UnconfirmedRecord> records, ListUnconfirmedRecords(directory));
+  ASSIGN_OR_RETURN(std::vector<UnconfirmedRecord> records, ListUnconfirmedRecords(directory, {}));
   std::erase_if(records, [](const UnconfirmedRecord& record) { return record.is_disputed; });
   if (records.empty()) return false;
   FileSystem& file_system = directory.GetFileSystem();
@@ -239,8 +238,11 @@ StatusOr<bool> DisputeForeignRecords(const BackupDirectory& directory) {
   return true;
 }
 
-Status CheckNoRecordIsDisputed(const BackupDirectory& directory, bool is_restored_into_owner) {
-  ASSIGN_OR_RETURN(std::vector<UnconfirmedRecord> records, ListUnconfirmedRecords(directory));
+Status CheckNoRecordIsDisputed(const BackupDirectory& directory,
+                               const proto::BackupDescriptor& descriptor,
+                               bool is_restored_into_owner) {
+  ASSIGN_OR_RETURN(std::vector<UnconfirmedRecord> records,
+                   ListUnconfirmedRecords(directory, descriptor.erasure_records()));
   if (!is_restored_into_owner) {
     std::erase_if(records, [](const UnconfirmedRecord& record) { return !record.is_disputed; });
   }
@@ -249,9 +251,8 @@ Status CheckNoRecordIsDisputed(const BackupDirectory& directory, bool is_restore
       StatusCode::kFailedPrecondition,
       "a restored cluster has recorded its erasures in {} (record_count={}), but cluster {:016x}, "
       "which owns the directory, has been in use since, so a restore could omit events that it "
-      "still has; to restore them, append .lost to the name of each record that has a {} file, "
-      "such as {}; to omit them, repeat the erasures in that cluster and back it up, or remove "
-      "the {} files",
+      "has never erased; to restore them, append .lost to the name of each record that has a {} "
+      "file, such as {}; to omit them, remove the {} files",
       directory.GetPath(), records.size(), directory.GetClusterId(), kForeignMarkerSuffix,
       records.front().path, kForeignMarkerSuffix);
 }

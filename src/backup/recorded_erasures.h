@@ -24,9 +24,11 @@ Status RecordForeignErasures(const BackupDirectory& directory, std::string_view 
 // The owner calls this in a backup, which shows that the cluster that has recorded foreign erasures
 // has not replaced it. Returns whether it has found a record that it had not disputed before.
 StatusOr<bool> DisputeForeignRecords(const BackupDirectory& directory);
-// Fails if the owner has been in use since a foreign record, and no backup has confirmed that the
-// owner lacks its events. A restore could then neither omit nor return them safely.
-Status CheckNoRecordIsDisputed(const BackupDirectory& directory, bool is_restored_into_owner);
+// Fails if the owner has been in use since a foreign record that descriptor does not list. A
+// restore of that backup could then neither omit nor return the record's events safely.
+Status CheckNoRecordIsDisputed(const BackupDirectory& directory,
+                               const proto::BackupDescriptor& descriptor,
+                               bool is_restored_into_owner);
 // Appends the erasures of part to rows, without those of kind kReorder.
 Status AppendPartErasures(const VisiblePart& part, std::string& rows);
 

@@ -53,20 +53,18 @@ TEST_F(RecordedErasuresTest, MissingRecordFailsEveryBackupUntilItsLossIsAccepted
   EXPECT_THAT(ListErrors(kFirstName), IsEmpty());
 }
 
-TEST_F(RecordedErasuresTest, ForeignRecordIsDisputedUntilABackupListsIt) {
-  EXPECT_EQ(DisputeForeignRecords(directory_), StatusOr<bool>(false));
-  EXPECT_EQ(CheckNoRecordIsDisputed(directory_, /*is_restored_into_owner=*/true), OkStatus());
-  ASSERT_EQ(DeleteBackups(directory_, {.names = {kSecondName}, .nonce = 9}).status(), OkStatus());
-
+TEST_F(RecordedErasuresTest, DisputedRecordIsRefusedForEachBackupThatDoesNotListIt) {
+  const auto check_backup = [this](const std::string& name, bool is_restored_into_owner) {
+    return CheckNoRecordIsDisputed(directory_, directory_.ReadDescriptor(name).value(),
+                                   is_restored_into_owner);
+  };
   const auto is_refusal = IsError(StatusCode::kFailedPrecondition, file_name_);
-  EXPECT_THAT(CheckNoRecordIsDisputed(directory_, /*is_restored_into_owner=*/true), is_refusal);
-  EXPECT_THAT(ListErrors(kFirstName), IsEmpty());
+  EXPECT_THAT(check_backup(kFirstName, /*is_restored_into_owner=*/true), is_refusal);
+  EXPECT_EQ(check_backup(kFirstName, /*is_restored_into_owner=*/false), OkStatus());
   EXPECT_EQ(DisputeForeignRecords(directory_), StatusOr<bool>(true));
   EXPECT_EQ(DisputeForeignRecords(directory_), StatusOr<bool>(false));
-  EXPECT_THAT(CheckNoRecordIsDisputed(directory_, /*is_restored_into_owner=*/false), is_refusal);
-
-  WriteListingBackup(kThirdName, /*is_lost=*/false);
-  EXPECT_THAT(ListErrors(kFirstName), IsEmpty());
+  EXPECT_THAT(check_backup(kFirstName, /*is_restored_into_owner=*/false), is_refusal);
+  EXPECT_EQ(check_backup(kSecondName, /*is_restored_into_owner=*/true), OkStatus());
 }
 
 TEST_F(RecordedErasuresTest, ListOutlivesALaterBackupWithoutOne) {
