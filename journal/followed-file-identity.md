@@ -31,7 +31,7 @@ without the profile and 4.0.0 was the release build, so these are upper bounds.
 
 `followed_log_model_test.cpp` draws the rotation, names, compression, links, equal heads, holes, reordered writes, leases, stops and
 outages, on real files and a simulated clock. The old logic, given that clock, passed 46 of the first 100 seeds: 38 skipped a line and 1
-invented one. The code then passed seeds 6,000,000 to 6,009,999, and with the rule for first cells 7,000,000 to 7,009,999, at the first try. Each earlier run of up to 10,000 new seeds had one to six failures,
+invented one. The code then passed seeds 6,000,000 to 6,009,999, and with the rule for first cells 7,000,000 to 7,009,999 and, in its final form, 8,000,000 to 8,009,999, both at the first try. Each earlier run of up to 10,000 new seeds had one to six failures,
 so more may remain. My wrong guesses, which it found:
 
 - A position before its line end also matches a longer line of another file, whose rest then became a row.
