@@ -61,6 +61,10 @@ The gateway paces each page, by an estimate of its CPU time there and on the rep
 and gets more changes in fewer pages. Pacing at the replicas was rejected on paper: a request would have cost its fan-out before it waited, and a wait
 there looks like a stalled replica.
 
+At first a request got a 429 if its turn had not come 3 s after `wait_ms`. An independent model tester found that 1 to 16 of 60 consumers then got no page in 40 s,
+because each retry began at the queue's tail. Such a request now reads without a turn, so the feed's floor grows by a page in 3 s for each consumer. The table precedes that change.
+One later pair with 100 consumers, on CPUs that other programs had already saturated, showed no gain: a p50 of 106 and 115.
+
 | consumers | steady p50: old, new | p50: old, new | longest wait: old, new | MB read: old, new |
 |---|---|---|---|---|
 | 200 at the tail, each of one partition | 12, 12 | 53, **21** | 161, 73 | 84, 83 |

@@ -7,5 +7,5 @@ Found by the project's benchmarks; the memory by an independent model tester.
   its session. Pages of the feed were not paced. Each build had its own buffer.
 - **Fix.** Both pause by the delay of the event loop while the node has writes, and field indexes take turns with their buffers. See [the design](../background-work.md).
   A purge that waits for such a build counts its pauses as progress, so that `erase --wait` reports no stall.
-- **Cost.** On a busy machine a build takes about twice as long, consumers catch up more slowly, and one of very many may get a 429. Indexes that are added together use one core.
+- **Cost.** On a busy machine a build takes about twice as long, and consumers catch up more slowly. Indexes that are added together use one core.
 - **Test.** `BackgroundWorkTest`, `BackgroundPacerTest`, `test_concurrent_index_builds_have_bounded_memory`.

@@ -216,15 +216,11 @@ Task<StatusOr<FeedPage>> ChangeReader::ReadPage(FeedCursor& cursor, uint32_t max
 Task<StatusOr<FeedPage>> ChangeReader::ReadPacedPage(FeedCursor& cursor, uint32_t max_row_count,
                                                      bool is_strong, TimePoint deadline,
                                                      TimePoint& start_time) {
-  const TimePoint arrival_time = clock_.GetTime();
-  if (!co_await pacer_.WaitForStart(deadline)) {
-    co_return MakeRefusal(ErrorReason::kOverloaded,
-                          "this node is short of CPU time, and its feed yields to writes: "
-                          "wait_ms={} event_loop_delay_us={}",
-                          (clock_.GetTime() - arrival_time) / 1ms,
-                          clock_.GetSchedulingDelay() / 1us);
-  }
+  const bool has_turn = co_await pacer_.WaitForStart(deadline);
   start_time = clock_.GetTime();
+  // A refused consumer would rejoin the queue at its tail, and might never get a page. This read is
+  // not charged, because the pauses of many would add up without a bound.
+  if (!has_turn) co_return co_await ReadPage(cursor, max_row_count, is_strong);
   CO_RETURN_IF_ERROR(CheckTopology(topology_));
   // It precedes the read, so that the other waiting consumers do not start together with this one.
   pacer_.AddCpuTime(kCpuTimePerPage + kCpuTimePerShard * std::ssize(PartitionHashRange(

@@ -48,7 +48,7 @@ class ChangeReader {
   Task<StatusOr<FeedPage>> ReadPage(FeedCursor& cursor, uint32_t max_row_count, bool is_strong);
 
   // As ReadPage, but first waits for the pauses by which this node's consumers yield to commits.
-  // Sets start_time to the end of that wait, and fails with kOverloaded if it lasts until deadline.
+  // That wait ends at deadline at the latest. Sets start_time to its end.
   Task<StatusOr<FeedPage>> ReadPacedPage(FeedCursor& cursor, uint32_t max_row_count, bool is_strong,
                                          TimePoint deadline, TimePoint& start_time);
   // Until it is set, ReadPacedPage never waits.

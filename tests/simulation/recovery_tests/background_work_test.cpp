@@ -60,10 +60,11 @@ class BackgroundWorkTest : public OperationFixture {
   }
 
   // Returns how many pages consumer_count consumers read in 2 s.
-  int CountPages(int consumer_count) {
+  int CountPages(int consumer_count, TimePoint deadline = TimePoint::max()) {
     const auto page_count = std::make_shared<int>(0);
     TaskScope consumers;
-    for (int index = 0; index < consumer_count; ++index) consumers.Spawn(ReadPages(page_count));
+    for (int index = 0; index < consumer_count; ++index)
+      consumers.Spawn(ReadPages(page_count, deadline));
     RunFor(2s);
     return *page_count;
   }
@@ -88,17 +89,18 @@ class BackgroundWorkTest : public OperationFixture {
     }
   }
 
-  static Task<Status> ReadFirstPage(NodeProgram& program) {
+  static Task<Status> ReadFirstPage(NodeProgram& program, TimePoint deadline) {
     FeedCursor cursor = FeedCursor::MakeOldest({});
     TimePoint start_time;
     co_return (co_await GetNodeRouter(program).GetChangeReader().ReadPacedPage(
-                   cursor, 1000, /*is_strong=*/false, TimePoint::max(), start_time))
+                   cursor, 1000, /*is_strong=*/false, deadline, start_time))
         .status();
   }
 
-  Task<> ReadPages(std::shared_ptr<int> page_count) {
+  Task<> ReadPages(std::shared_ptr<int> page_count, TimePoint deadline) {
     while (true) {
-      const auto status = co_await SimulatedCluster::CallNode<Status>(node_, ReadFirstPage);
+      const auto status = co_await SimulatedCluster::CallNode<Status>(
+          node_, [deadline](NodeProgram& program) { return ReadFirstPage(program, deadline); });
       *page_count += status && status->ok();
       co_await SleepFor(clock_, 20ms);
     }
@@ -153,6 +155,13 @@ TEST_P(BackgroundWorkTest, FeedYieldsToWrites) {
   writers_.CancelTasks();
   RunFor(3s);
   EXPECT_GE(CountPages(8), 2 * paced_count);
+}
+
+TEST_P(BackgroundWorkTest, ConsumerGetsItsPageAtTheDeadline) {
+  WriteOrders(1000, 1);
+  StartContention();
+  const int paced_count = CountPages(8);
+  EXPECT_GE(CountPages(8, /*deadline=*/TimePoint::min()), 2 * paced_count);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BackgroundWorkTest, testing::Values(1));
