@@ -118,10 +118,17 @@ Six stay: the p99 at the standard load is the main figure. Three are within the 
 
 **So the fall with time is real for unordered times**, by a third in two minutes. Presumably each row is checked against more parts as they accumulate. It was not traced, and is open.
 
+## Result
+
+[The manual](../docs/performance.md#steady-load) has the runs beside release 4. That machine's 14 CPUs were just enough for release 4, which collapsed in the one run with 0.6 withheld cores. Without any, the
+change takes the longest wait from about 750 ms to 500, and costs the lookups' p99. [On separate machines](separate-machines-at-the-limit.md) the final design showed no gain at peak season. The one with the pause from 80 ms
+had a third of release 4's longest wait there, but on noisier machines, where the final one did not run.
+
 ## What stands in the way
 
 - **Below what the writes need, 48 x 3 on one machine still collapses.** On 7 CPUs, writes alone kept 497,000 events/s, and 200,000 to 256,000 beside the lookups, whose floor of 18 a second for each node and whose refusals
   then cost too much. With 2 of those 7 withheld, it saved 0 to 115,000, and release 4 saved 200. Attempts then exceed the client's timeout of 2 s, and starved nodes accept few connections.
 - **Twice the load on one machine.** No tick, pinning or pause of lookups takes the p99 below 180 ms. Each of a batch's ten hops waits for a CPU, while the kernel leaves others idle. Fewer hops need [another protocol](any-two-replicas.md).
+- **Peak season on separate machines** is bound by six relays and by the disturbed followers, while the median machine is half idle.
 - **The standard load's p99** is bound by [the price of a commit](ack-tail.md#what-stands-in-the-way), as before.
 - **A refusal is not quick for a client that ignores its advice.** Quick ones took the lookups' share from 15,000 to 8,000 a second.
