@@ -20,6 +20,9 @@ namespace {
 constexpr Duration kConnectTimeout = 5s;
 constexpr Duration kStallTimeout = 10s;
 constexpr Duration kRequestTimeout = 5min;
+// For S3Request::has_keepalive_response. The API reference gives no interval of the white space.
+constexpr Duration kKeepaliveStallTimeout = 1min;
+constexpr Duration kKeepaliveRequestTimeout = 15min;
 // Not every server answers "Expect: 100-continue". libcurl 7.88 would sign the header even if it
 // were suppressed.
 constexpr Duration kContinueTimeout = 100ms;
@@ -36,6 +39,32 @@ size_t AppendToBody(char* data, size_t /*element_size*/, size_t size, void* poin
   body.append(data, size);
   return size;
 }
+
+// libcurl's own stall timeout needs a byte per second, which white space may not reach.
+struct KeepaliveMonitor {
+  // A CURLOPT_XFERINFOFUNCTION, which libcurl calls at least once a second. 1 ends the request.
+  static int CheckProgress(void* pointer, curl_off_t /*download_size*/, curl_off_t received_count,
+                           curl_off_t /*upload_size*/, curl_off_t sent_count) {
+    KeepaliveMonitor& monitor = *static_cast<KeepaliveMonitor*>(pointer);
+    const auto now = std::chrono::steady_clock::now();
+    const curl_off_t byte_count = received_count + sent_count;
+    if (std::exchange(monitor.byte_count, byte_count) != byte_count) monitor.progress_time = now;
+    return now - monitor.progress_time >= monitor.GetTimeout() ? 1 : 0;
+  }
+
+  // A CURLOPT_HEADERFUNCTION.
+  static size_t RecordHeader(char* data, size_t /*element_size*/, size_t size, void* pointer) {
+    KeepaliveMonitor& monitor = *static_cast<KeepaliveMonitor*>(pointer);
+    monitor.is_accepted |= std::string_view(data, size).starts_with("HTTP/1.1 200");
+    return size;
+  }
+
+  Duration GetTimeout() const { return is_accepted ? kKeepaliveStallTimeout : kStallTimeout; }
+
+  std::chrono::steady_clock::time_point progress_time = std::chrono::steady_clock::now();
+  curl_off_t byte_count = 0;
+  bool is_accepted = false;
+};
 
 // A node restarts with execve.
 int SetCloseOnExec(void* /*pointer*/, curl_socket_t socket, curlsocktype /*type*/) {
@@ -81,6 +110,7 @@ class Connection {
     curl_.easy_reset(handle_);
     option_code_ = CURLE_OK;
     SetTransportOptions();
+    if (request.has_keepalive_response) SetKeepaliveOptions();
     if (!options.ca_path.empty()) {
       SetOption(CURLOPT_CAINFO, options.ca_path.c_str());
       SetOption(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
@@ -113,6 +143,10 @@ class Connection {
                        curl_.easy_strerror(option_code_));
     }
     if (const CURLcode code = curl_.easy_perform(handle_); code != CURLE_OK) {
+      if (code == CURLE_ABORTED_BY_CALLBACK) {
+        return MakeError(StatusCode::kUnavailable, "the server has sent nothing for {} s",
+                         monitor_.GetTimeout() / 1s);
+      }
       return DescribeTransportError(
           code, error_text_[0] != '\0' ? error_text_.data() : curl_.easy_strerror(code));
     }
@@ -147,6 +181,17 @@ class Connection {
     SetOption(CURLOPT_UPLOAD_BUFFERSIZE, long{256 * kKiB});
   }
 
+  void SetKeepaliveOptions() {
+    monitor_ = {};
+    SetOption(CURLOPT_LOW_SPEED_LIMIT, 0L);
+    SetOption(CURLOPT_TIMEOUT, long{kKeepaliveRequestTimeout / 1s});
+    SetOption(CURLOPT_NOPROGRESS, 0L);
+    SetOption(CURLOPT_XFERINFOFUNCTION, &KeepaliveMonitor::CheckProgress);
+    SetOption(CURLOPT_XFERINFODATA, &monitor_);
+    SetOption(CURLOPT_HEADERFUNCTION, &KeepaliveMonitor::RecordHeader);
+    SetOption(CURLOPT_HEADERDATA, &monitor_);
+  }
+
   HeaderList MakeHeaderList(const std::vector<std::string>& headers) {
     curl_slist* list = nullptr;
     for (const std::string& header : headers) {
@@ -166,6 +211,7 @@ class Connection {
   CURL* const handle_;
   CURLcode option_code_ = CURLE_OK;  // The first failure of SetOption.
   std::array<char, CURL_ERROR_SIZE> error_text_{};
+  KeepaliveMonitor monitor_;
 };
 
 class CurlClient final : public S3Client {

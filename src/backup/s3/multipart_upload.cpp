@@ -55,7 +55,8 @@ class MultipartUpload final : public StagedFile {
                                             .path = path_,
                                             .query = {{"uploadId", upload_id_}},
                                             .body = body,
-                                            .response_root = "CompleteMultipartUploadResult"})
+                                            .response_root = "CompleteMultipartUploadResult",
+                                            .has_keepalive_response = true})
                               .status();
     is_published_ = status.ok() || (absl::IsNotFound(status) && HasOwnToken());
     return is_published_ ? OkStatus() : MarkAbortAsRetryable(status);

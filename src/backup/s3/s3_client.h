@@ -35,6 +35,8 @@ struct S3Request {
   std::string_view body;
   // Unless it is empty, a successful response is an XML document with this root.
   std::string_view response_root;
+  // The server may answer 200 at once, and then send only white space for minutes.
+  bool has_keepalive_response = false;
 };
 
 struct S3Response {

@@ -1,4 +1,4 @@
-"""Open bugs of backups in an S3 bucket. See docs/known-issues.md."""
+"""Backups in an S3 bucket whose requests are slow or delayed."""
 
 import queue
 import threading
@@ -7,14 +7,13 @@ import time
 import pytest
 
 from harness.commands import run_waybill
-from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.operations import get_operation, run_operation, submit_operation
 from harness.s3 import BUCKET, needs_s3, run_s3_server
 from harness.s3_proxy import RequestHandler, run_s3_proxy
 from harness.single_shard import save_merged_part
 from harness.waiting import TIMEOUT_SECONDS, wait_until
 
-pytestmark = needs_s3
+pytestmark = [needs_s3, pytest.mark.soak]
 
 LOCATION = f"s3://{BUCKET}/waybill"
 SPACE_COUNT = 15
@@ -35,7 +34,6 @@ def cluster(proxy, new_cluster):
     return new_cluster
 
 
-@mark_known_issue("a request times out below one byte a second, which S3's white space can be")
 def test_node_waits_for_a_slow_multipart_completion(cluster, monkeypatch):
     send_response, outcomes = RequestHandler.send_s3_response, queue.SimpleQueue()
 
@@ -61,11 +59,9 @@ def test_node_waits_for_a_slow_multipart_completion(cluster, monkeypatch):
     monkeypatch.setattr(RequestHandler, "send_s3_response", send_completion_slowly)
     submit_operation(cluster, "backup", LOCATION)
     outcome = outcomes.get(timeout=TIMEOUT_SECONDS)
-    with expect_known_issue():
-        assert outcome == "delivered"
+    assert outcome == "delivered"
 
 
-@mark_known_issue("a lock is a plain PUT, whose first attempt can be applied after its release")
 def test_delayed_lock_request_of_a_prune_blocks_no_backup(cluster, proxy):
     run_operation(cluster, "backup", LOCATION)
     forward_request = proxy.forward_request
@@ -93,5 +89,4 @@ def test_delayed_lock_request_of_a_prune_blocks_no_backup(cluster, proxy):
         print(operation["state"], operation["activity"])  # pytest shows it with --runxfail.
         return operation["state"] == "done"
 
-    with expect_known_issue():
-        wait_until(is_backup_done, "the backup", timeout_seconds=30, poll_interval_seconds=2)
+    wait_until(is_backup_done, "the backup", timeout_seconds=30, poll_interval_seconds=2)
