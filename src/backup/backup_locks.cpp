@@ -204,7 +204,8 @@ Status BeginBackup(const BackupDirectory& directory, const std::string& name) {
   FileSystem& file_system = directory.GetFileSystem();
   const std::string lock_name = GetBackupLockName(name);
   // An earlier attempt may have created the file, with an owner that this node cannot write as.
-  if (Status status = WriteAndSyncFile(file_system, directory.GetPath(kLocksName, lock_name), "");
+  if (Status status =
+          directory.GetStorage().CreateLockFile(directory.GetPath(kLocksName, lock_name));
       !status.ok() && (IsSyncFailure(status) || !CheckBackupLock(directory, name).ok())) {
     return status;
   }
@@ -306,8 +307,9 @@ Status BeginDeletion(const BackupDirectory& directory, uint64_t nonce, bool shou
   }
   RETURN_IF_ERROR(CheckHasNoOtherLock(directory, lock_name));
   RETURN_IF_ERROR(directory.GetStorage().DiscardStagedFiles(
-      directory.GetPath(),
-      [](std::string_view file_name) { return !GetOwnerName(file_name).empty(); }));
+      directory.GetPath(), [&](std::string_view file_name) {
+        return file_name == lock_name || !GetOwnerName(file_name).empty();
+      }));
   std::move(release_lock).Cancel();
   return OkStatus();
 }

@@ -41,7 +41,7 @@ class BackupStorage {
 
   virtual ~BackupStorage() = default;
 
-  // For reads, listings and empty lock files.
+  // For reads, listings and empty markers.
   virtual FileSystem& GetFileSystem() = 0;
   // paths are sorted.
   virtual StatusOr<FileSizes> GetFileSizes(std::span<const std::string> paths) = 0;
@@ -57,6 +57,10 @@ class BackupStorage {
   // other that it discards gets a retryable error.
   virtual Status DiscardStagedFiles(const std::string& root, NamePredicate is_selected) = 0;
 
+  // Nothing that it has begun creates the file later. DiscardStagedFiles selects an unfinished one
+  // by its file name.
+  virtual Status CreateLockFile(const std::string& lock_path) = 0;
+  // The same, for RemoveFilesUnderLock.
   virtual Status CreateRemovalLock(const std::string& lock_path) = 0;
   // Removes those of paths that exist. Returns false, and stops, if the lock is gone.
   virtual StatusOr<bool> RemoveFilesUnderLock(const std::string& lock_path,

@@ -104,6 +104,10 @@ class DirectoryStorage final : public BackupStorage {
     return files.empty() ? OkStatus() : file_system_.SyncDirectory(path);
   }
 
+  Status CreateLockFile(const std::string& lock_path) override {
+    return WriteAndSyncFile(file_system_, lock_path, "");
+  }
+
   // The lock is a directory, into which a file is renamed first, so no pause can separate the check
   // from the removal. On a full file system it is an empty file, which is only checked.
   Status CreateRemovalLock(const std::string& lock_path) override {

@@ -114,9 +114,8 @@ class Location:
     def wait_until_idle(self):
         """A superseded task aborts its own uploads, and removes its own release marker."""
         wait_until(lambda: not self.server.list_uploads(self.prefix), "the end of the uploads")
-        wait_until(
-            lambda: not self.list_keys("locks"), "the removal of the locks and their markers"
-        )
+        assert [key for key in self.list_keys("locks") if not key.endswith("-released")] == []
+        wait_until(lambda: not self.list_keys("locks"), "the removal of the release markers")
 
 
 @pytest.fixture
@@ -342,6 +341,24 @@ def test_descriptor_that_appears_after_a_cancellation_breaks_no_restore(
     run_operation(target, "backup", location.url)
     assert location.run_command("verify", *location.list_names())["ok"]
     location.wait_until_idle()
+
+
+def test_repeated_lock_requests_create_no_lock(source, location, proxy, monkeypatch):
+    """Any request may have had a first attempt that the bucket applies much later."""
+    forward_request, lock_requests = proxy.forward_request, []
+
+    def record_lock_request(request, body):
+        if request.method in ("PUT", "POST") and request.path.endswith(("-backup", "-deletion")):
+            lock_requests.append((request, body))
+        return forward_request(request, body)
+
+    monkeypatch.setattr(proxy, "forward_request", record_lock_request)
+    run_operation(source, "backup", location.url)
+    location.run_command("prune")
+    assert len({request.path for request, _ in lock_requests}) == 2
+    for request, body in lock_requests:
+        forward_request(request, body)
+    assert [key for key in location.list_keys("locks") if not key.endswith("-released")] == []
 
 
 def test_refusal_is_not_reported_as_damage(target, location, proxy):

@@ -61,9 +61,12 @@ class BucketStorage final : public BackupStorage {
   }
 
   // A listing does not show the metadata of an upload, so the owner of a part's is unknown.
-  Status DiscardStagedFiles(const std::string& root, NamePredicate /*is_selected*/) override {
-    return AbortUploads(*client_, root, [](std::string_view path) {
+  Status DiscardStagedFiles(const std::string& root, NamePredicate is_selected) override {
+    return AbortUploads(*client_, root, [is_selected](std::string_view path) {
       const std::string_view subdirectory = path.substr(0, path.find('/'));
+      if (subdirectory == BackupDirectory::kLocksName) {
+        return is_selected(path.substr(path.rfind('/') + 1));
+      }
       return subdirectory == BackupDirectory::kDescriptorsName ||
              subdirectory == BackupDirectory::kManifestsName ||
              subdirectory == BackupDirectory::kPartsName ||
@@ -71,8 +74,17 @@ class BucketStorage final : public BackupStorage {
     });
   }
 
+  // A PUT that has timed out could still be applied after the lock's removal, whereas an upload
+  // completes at most once. Not every server accepts an empty chunk.
+  Status CreateLockFile(const std::string& lock_path) override {
+    ASSIGN_OR_RETURN(const auto file, StartUpload(*client_, lock_path, GetFileName(lock_path)));
+    RETURN_IF_ERROR(file->AppendBytes("\n"));
+    RETURN_IF_ERROR(file->FinishWriting());
+    return file->PublishFile();
+  }
+
   Status CreateRemovalLock(const std::string& lock_path) override {
-    return WriteAndSyncFile(file_system_, lock_path, "");
+    return CreateLockFile(lock_path);
   }
 
   // S3 cannot make a removal depend on another object, so the lock is only checked. A late
