@@ -104,6 +104,11 @@ Task<StatusOr<Response>> ConfirmOrder(Task<StatusOr<Response>> handler) {
   co_return response;
 }
 
+template <typename Result>
+Task<> StoreResult(Task<Result> task, Future<Result> result) {
+  result.SetValue(co_await task);
+}
+
 }  // namespace
 
 QueryService::QueryService(Runtime& runtime, SnapshotProvider& snapshots)
@@ -180,7 +185,8 @@ QueryService::QueryTask<Query> QueryService::RunJob(AdmissionQueue& queue, Lane 
   co_return std::move(result);
 }
 
-Task<StatusOr<std::vector<KeyMatch>>> QueryService::ProbeRuns(IndexRuns runs,
+Task<StatusOr<std::vector<KeyMatch>>> QueryService::ProbeRuns(Duration stall_timeout,
+                                                              IndexRuns runs,
                                                               std::vector<uint64_t> hashes) {
   // One job reads no more than a latest request may.
   constexpr size_t kMaxJobKeyCount = kMaxLatestPartCount / kMinSelectionCost;
@@ -191,8 +197,16 @@ Task<StatusOr<std::vector<KeyMatch>>> QueryService::ProbeRuns(IndexRuns runs,
     auto probe = [runs, keys = std::vector(keys.begin(), keys.end())](ReadContext& context) {
       return ProbeIndex(runs, keys, context.GetMode(), [&] { return context.ChargeIndexProbe(); });
     };
-    CO_ASSIGN_OR_RETURN(auto job_matches,
-                        co_await RunLookup(std::move(probe), /*has_part_files=*/true, {}));
+    auto job = RunLookup(std::move(probe), /*has_part_files=*/true, {});
+    if (stall_timeout > 0s) {
+      const Future<StatusOr<std::vector<KeyMatch>>> result;
+      probe_tasks_.Spawn(StoreResult(std::move(job), result));
+      if (!co_await result.WaitUntil(runtime_.clock, runtime_.clock.GetTime() + stall_timeout)) {
+        co_return MakeStallError();
+      }
+      job = result.TakeValue();
+    }
+    CO_ASSIGN_OR_RETURN(auto job_matches, co_await job);
     std::ranges::move(job_matches, matches.begin() + ptrdiff_t(first));
   }
   co_return matches;
@@ -200,7 +214,7 @@ Task<StatusOr<std::vector<KeyMatch>>> QueryService::ProbeRuns(IndexRuns runs,
 
 Task<StatusOr<std::vector<KeyMatch>>> QueryService::ProbeDirectory(std::vector<uint64_t> hashes) {
   while (const IndexRuns runs = snapshots_.GetDirectoryRuns()) {
-    auto matches = co_await ProbeRuns(runs, hashes);
+    auto matches = co_await ProbeRuns(/*stall_timeout=*/0s, runs, hashes);
     if (!matches.ok() || runs == snapshots_.GetDirectoryRuns()) co_return matches;
   }
   co_return std::vector<KeyMatch>(hashes.size());
@@ -295,12 +309,14 @@ Task<StatusOr<std::shared_ptr<Execution>>> QueryService::RunQuery(const Request&
   QueryInput input;
   CO_ASSIGN_OR_RETURN(input.time_range, ParseReadOptions(request.options()));
   CO_ASSIGN_OR_RETURN(input.hash_range, ParseHashRange(request));
-  if (request.control().stall_timeout_ms() > 0 && has_slow_disk_()) co_return MakeStallError();
+  const Duration stall_timeout = std::chrono::milliseconds(request.control().stall_timeout_ms());
+  if (stall_timeout > 0s && has_slow_disk_()) co_return MakeStallError();
   CO_ASSIGN_OR_RETURN(const auto slot, scheduler_.AdmitQuery(request.control()));
   CO_ASSIGN_OR_RETURN(input.filter, RowFilter::Create(request.filter()));
   CO_RETURN_IF_ERROR(co_await snapshots_.WaitUntilFresh(input.hash_range, request.options()));
   CO_RETURN_IF_ERROR(co_await SelectQueryParts(
-      snapshots_, std::bind_front(&QueryService::ProbeRuns, this), request.filter(), input));
+      snapshots_, std::bind_front(&QueryService::ProbeRuns, this, stall_timeout), request.filter(),
+      input));
 
   auto execution =
       std::make_shared<Execution>(std::move(input), std::forward<Arguments>(arguments)...);

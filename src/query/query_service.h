@@ -64,8 +64,10 @@ class QueryService {
   template <typename Query>
   QueryTask<Query> RunJob(AdmissionQueue& queue, Lane lane, Duration timeout, Query query,
                           size_t max_result_bytes = SIZE_MAX);
-  // An IndexProber.
-  Task<StatusOr<std::vector<KeyMatch>>> ProbeRuns(IndexRuns runs, std::vector<uint64_t> hashes);
+  // An IndexProber, once stall_timeout is bound. Unless that is zero, a job that takes longer ends
+  // it with a stall error, and keeps its slot until the disk answers.
+  Task<StatusOr<std::vector<KeyMatch>>> ProbeRuns(Duration stall_timeout, IndexRuns runs,
+                                                  std::vector<uint64_t> hashes);
   // Returns the match of each hash in the shipment directory, as SnapshotProvider needs it if the
   // caller does not suspend first.
   Task<StatusOr<std::vector<KeyMatch>>> ProbeDirectory(std::vector<uint64_t> hashes);
@@ -100,6 +102,7 @@ class QueryService {
   std::shared_ptr<MatchIndexCache> match_indexes_ = std::make_shared<MatchIndexCache>();
   std::function<void(Duration)> lookup_observer_;
   std::function<bool()> has_slow_disk_ = [] { return false; };
+  TaskScope probe_tasks_;
 };
 
 }  // namespace waybill

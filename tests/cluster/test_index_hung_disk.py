@@ -1,15 +1,13 @@
-"""Open bugs of field indexes. See docs/known-issues.md."""
+"""Indexed queries beside a replica whose reads hang."""
 
 import json
 
 from harness.commands import run_tool
 from harness.failing_io import FailingIo
-from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.rack_restart import GENERATOR_PATH
 from harness.single_shard import NODE_NAMES
 
 
-@mark_known_issue("a query that waits for a read of an index does not turn to another replica")
 def test_indexed_query_avoids_a_hung_disk(new_cluster, tmp_path):
     cluster, failing_io = new_cluster, FailingIo(tmp_path / "rule")
     cluster.bring_up("--shards", 1)
@@ -31,8 +29,7 @@ def test_indexed_query_avoids_a_hung_disk(new_cluster, tmp_path):
                 body = json.dumps({"where": where, "timeout_ms": 10_000})
                 headers = {"Content-Type": "application/json"}
                 response = api.send_request("POST", "/v1/query", body, headers)
-                with expect_known_issue():
-                    assert response.status_code == 200, response.body
+                assert response.status_code == 200, response.body
                 assert response.parse_json()["events"] == timeline
         finally:
             failing_io.stop_failures()
