@@ -1,6 +1,7 @@
 // The handlers of the /v1 endpoints. Gateway turns a returned error into its HTTP response.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -28,6 +29,7 @@ struct EndpointCall {
   const std::vector<MetricSource>& metric_sources;
   const ScrapeJobs& scrape_jobs;
   const Budget& export_budget;
+  std::function<bool()> is_draining;  // Whether the node is about to close its connections.
   ClusterId cluster_id = 0;
   ServerRequest& request;
   std::string_view path_argument;  // Percent-encoded.

@@ -169,6 +169,7 @@ std::optional<ServerResponse> Gateway::PrepareCall(const RouteMatch& match, Serv
                             .metric_sources = metric_sources_,
                             .scrape_jobs = scrape_jobs_,
                             .export_budget = export_budget_,
+                            .is_draining = [this] { return server_.IsDraining(); },
                             .request = request,
                             .path_argument = path_argument,
                             .parameters = Parameters(route->parameter_names)});

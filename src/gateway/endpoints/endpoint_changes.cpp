@@ -62,7 +62,7 @@ ServerResponse MakeGoneResponse(std::string_view reason) {
                        reason));
 }
 
-// Returns the first page with a change, or an empty one after deadline.
+// Returns the first page with a change, or an empty one after deadline or once the node stops.
 Task<StatusOr<FeedPage>> WaitForChanges(EndpointCall& call, FeedCursor& cursor, uint32_t limit,
                                         TimePoint deadline) {
   Clock& clock = call.runtime.clock;
@@ -80,7 +80,7 @@ Task<StatusOr<FeedPage>> WaitForChanges(EndpointCall& call, FeedCursor& cursor, 
     }
     slow_read_count += is_last;
     co_await SleepUntil(clock, std::min(deadline, clock.GetTime() + backoff.GetNextDelay()));
-    is_last = clock.GetTime() >= deadline;
+    is_last = clock.GetTime() >= deadline || call.is_draining();
   }
   co_return MakeError(StatusCode::kUnavailable,
                       "the shards needed over {} ms to confirm that they have no change",

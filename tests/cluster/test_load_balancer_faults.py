@@ -1,15 +1,22 @@
-"""Open bugs of the proxy recipes beside failing nodes. See docs/known-issues.md."""
+"""The proxy recipes beside failing nodes."""
 
 import concurrent.futures
 import contextlib
 import http.client
+import json
+import re
 import time
+import urllib.parse
 
 import pytest
 
-from harness.api import build_timeline_path
-from harness.known_issues import expect_known_issue, mark_known_issue
+from harness.api import Api, build_timeline_path
+from harness.events import make_batch
+from harness.manual import read_code_blocks
+from harness.mock_server import format_response, serve_responses
 from harness.network import CLIENT_NAME, start_isolated_cluster
+from harness.proxies import start_proxy
+from harness.waiting import wait_until
 from test_load_balancers import NODE_NAMES, adapt_recipe, connect_through_proxy
 
 CLIENT_COUNT = 12
@@ -33,7 +40,7 @@ def run_lookups(api, deadline):
     return outcomes
 
 
-@mark_known_issue("only the 5-minute timeout ends an established connection to a dead machine")
+@pytest.mark.soak
 @pytest.mark.parametrize("program", ["haproxy", "nginx"])
 def test_recipe_ends_a_request_to_a_dead_machine(tmp_path, base_port, program):
     with start_isolated_cluster(tmp_path / "cluster", 1, "--secure") as cluster:
@@ -48,12 +55,10 @@ def test_recipe_ends_a_request_to_a_dead_machine(tmp_path, base_port, program):
             with cluster.network.partition_two_way([CLIENT_NAME], ["node-2"]):
                 cluster.kill_processes("node-2")
                 outcomes = set().union(*(client.result() for client in clients))
-    assert 200 in outcomes
-    with expect_known_issue():
-        assert "timeout" not in outcomes
+    assert outcomes == {200}
 
 
-@mark_known_issue("nginx tries each node once, and each restart ends one attempt")
+@pytest.mark.soak
 def test_feed_request_behind_nginx_survives_a_rolling_restart(new_cluster, base_port):
     cluster = new_cluster
     cluster.bring_up("--shards", 1, "--secure")
@@ -73,5 +78,37 @@ def test_feed_request_behind_nginx_survives_a_rolling_restart(new_cluster, base_
             cluster.start_processes(name)
             cluster.wait_until_healthy()
         status_codes = {request.result().status_code for request in requests}
-    with expect_known_issue():
-        assert 502 not in status_codes
+    assert 502 not in status_codes
+
+
+def test_stopping_node_answers_a_waiting_feed_request(cluster):
+    api = cluster.get_api("node-0")
+    cursor = api.get_response("/v1/changes", start="now").parse_json()["next_cursor"]
+    with contextlib.closing(api.open_connection()) as connection:
+        query = urllib.parse.urlencode({"cursor": cursor, "wait_ms": 30_000})
+        connection.request("GET", f"/v1/changes?{query}", headers=api.build_headers())
+        cluster.run_command("local", "stop", "node-0")
+        response = connection.getresponse()
+        assert response.status == 200
+        assert json.load(response)["changes"] == []
+
+
+def test_nginx_recipe_keeps_a_503_beside_dead_nodes(tmp_path, base_port):
+    def handle_request(target, _body):
+        return format_response("{}", 200 if target == "/readyz" else 503)
+
+    with serve_responses(handle_request) as url:
+        recipe = re.sub(r".*ssl_.*", "", read_code_blocks("load-balancers.md", "nginx"))
+        for original, replacement in {
+            "443 ssl": f"127.0.0.1:{base_port}",
+            "https://": "http://",
+            "10.0.1.2:7400": urllib.parse.urlsplit(url).netloc,
+            "10.0.2.2:7400": f"127.0.0.1:{base_port + 1}",
+            "10.0.3.2:7400": f"127.0.0.1:{base_port + 2}",
+        }.items():
+            recipe = recipe.replace(original, replacement)
+        assert " 10.0." not in recipe
+        with start_proxy("nginx", tmp_path, recipe):
+            api = Api(f"http://127.0.0.1:{base_port}")
+            wait_until(api.is_ready, "nginx")
+            assert {api.post_events(make_batch(1)).status_code for _ in range(9)} == {503}
