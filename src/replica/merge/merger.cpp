@@ -215,6 +215,10 @@ Task<> Merger::RunMerges(MergeClass merge_class) {
       continue;
     }
     ++context_.counters.failed_merge_count;
+    // kUnavailable means a lost race or an absent peer.
+    if (merge_class == MergeClass::kInsert && !absl::IsUnavailable(status)) {
+      state_.GetMergeBacklog().RecordFailure(state_.GetKnownIndex());
+    }
     LogWarning("a merge failed", {{"shard", state_.GetShardId()}, {"error", status}});
     co_await SleepFor(clock, backoff.GetNextDelay());
   }

@@ -274,6 +274,9 @@ StatusOr<Peer*> PeerGroup::AcceptState(const proto::PeerState& state) {
   if (state_.IsSameHistory(state.update(), state.entry_digest()))
     state_.ApplyUpdate(state.update());
   if (state_.GetVersion() < peer->version) session_.RequestIndex(peer->version);
+  if (state.merge_failure_index() <= state_.GetKnownIndex()) {
+    state_.GetMergeBacklog().ExemptParts(state.merge_failure_index());
+  }
   // The final edit arrives before the topology that has the successors.
   if (state_.IsRetired() && state_.GetVersion() > context_.topology->GetVersion()) {
     session_.RequestTopology();
@@ -297,6 +300,7 @@ void PeerGroup::FillState(const Peer& recipient, proto::PeerState* state) {
   state->set_is_returning_writer_role(standing_.successor_node_id != 0);
   state->set_successor_node_id(standing_.successor_node_id);
   state->set_running_merge_classes(running_merge_classes_);
+  state->set_merge_failure_index(state_.GetMergeBacklog().GetFailureIndex());
   context_.slowness->FillLatencies(recipient.node_id, *state->mutable_latencies());
   state->set_membership_version(state_.GetMembershipVersion());
   state->set_sequence(++sequence_);

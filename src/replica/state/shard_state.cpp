@@ -168,8 +168,10 @@ bool ShardState::ApplyEdit(const proto::ShardEdit& edit) {
     last_merger_ = entry.part.id.GetCreator();
     last_merge_time_ = context_.GetTime();
   }
+  const size_t insert_part_count = index_.GetInsertParts().size();
   for (const proto::PartId& removed : edit.removed()) RetirePart(FromProto(removed));
   for (const PartId id : expired_ids) RetirePart(id);
+  if (index_.GetInsertParts().size() < insert_part_count) merge_backlog_.RecordMerge();
   erasure_index_.FinishEdit(GetVersion());
   if (edit.has_cutoff_us()) ReleaseExpiredMergeInputs(GetCutoff());
   has_final_edit_ = edit.is_final();
@@ -301,22 +303,7 @@ LogIndex ShardState::ComputeCompleteVersion() const {
 }
 
 bool ShardState::IsMergeBacklogFull() const {
-  // Half of what the store keeps in memory, so that followers with a backlog still accept parts.
-  constexpr uint64_t kMaxUnmergedBytes = PartStoreOptions().max_memory_bytes / 2;
-  size_t part_count = index_.GetInsertParts().size();
-  uint64_t byte_count = index_.GetInsertPartBytes();
-  const auto is_full = [&] {
-    return part_count >= context_.options.write.max_unmerged_parts ||
-           byte_count >= kMaxUnmergedBytes;
-  };
-  if (!is_full()) return false;
-  // No merge can remove a lost part, and it takes no memory.
-  for (const auto& [key, part] : index_.GetInsertParts()) {
-    if (!part->is_unavailable) continue;
-    --part_count;
-    byte_count -= part->entry.part.byte_count;
-  }
-  return is_full();
+  return merge_backlog_.IsFull(context_.store.GetMemoryBytes());
 }
 
 void ShardState::FillReport(proto::ReplicaReport* report) const {

@@ -8,6 +8,7 @@
 
 #include "proto/coordinator.pb.h"
 #include "replica/state/erasure_index.h"
+#include "replica/state/merge_backlog.h"
 #include "replica/state/node_context.h"
 #include "replica/state/part_index.h"
 #include "storage/manifest_journal.h"
@@ -203,6 +204,7 @@ class ShardState {
   NodeId GetLastMerger() const;
   // Whether writes must be refused until insert parts have been merged.
   bool IsMergeBacklogFull() const;
+  MergeBacklog& GetMergeBacklog() { return merge_backlog_; }
   void ReportMergeStallUntil(TimePoint time) { merge_stall_end_time_ = time; }
   void SetWriteError(Status error) { write_error_ = std::move(error); }
   void SetUnmergeablePartCount(uint64_t count) { unmergeable_part_count_ = count; }
@@ -246,6 +248,7 @@ class ShardState {
   bool is_syncing_attaches_ = false;
 
   PartIndex index_;
+  MergeBacklog merge_backlog_{index_, context_.options.write};
   ErasureIndex erasure_index_;
   std::set<PartId> incomplete_parts_;
   PartsByVersion incomplete_parts_by_version_;

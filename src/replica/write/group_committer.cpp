@@ -112,6 +112,9 @@ Task<> GroupCommitter::FormGroups() {
       next_start_time = context_.GetTime() + GetGroupInterval() * 3 / 2;
     }
     co_await StartGroup(std::move(group));
+    if (const Duration delay = state_.GetMergeBacklog().GetCommitDelay(); delay > Duration()) {
+      co_await SleepFor(context_.runtime.clock, delay);
+    }
   }
 }
 
