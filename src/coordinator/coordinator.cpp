@@ -55,7 +55,7 @@ class Coordinator::Implementation {
         operation_handler_(runtime, follower_.GetState(), dispatcher_, handler_, topology_changer_,
                            operation_driver_, node_tracker_, retention_driver_,
                            options_.check_log_versions),
-        recovery_handler_(runtime, log, follower_, options_.advertised_address),
+        recovery_handler_(runtime, log, follower_, node_tracker_, options_.advertised_address),
         last_insert_store_(runtime, follower_.GetState(), options_.data_directory),
         server_(runtime) {}
 
@@ -97,7 +97,7 @@ class Coordinator::Implementation {
     identity_.set_registration_nonce(process.registration_nonce());
     AddIdentifyMethod(server_, identity_);
     operation_handler_.AddMethods(server_);
-    recovery_handler_.AddMethods(server_);
+    recovery_handler_.AddMethods(server_, process.registration_nonce());
     last_insert_store_.Start(server_);
     standby_monitor_.AddMethods(server_);
     host_monitor_.AddMethods(server_);

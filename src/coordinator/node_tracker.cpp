@@ -93,6 +93,15 @@ void NodeTracker::RecordHeartbeat(const proto::Process& process,
   halt_reasons_.erase(process.id());
 }
 
+void NodeTracker::RecordCheckedHeartbeat(const proto::SyncRequest& request, LogIndex log_index) {
+  const auto is_complete = [](const proto::ReplicaReport& report) {
+    return report.is_caught_up() && report.unavailable_parts().empty();
+  };
+  if (!request.reports().empty() && std::ranges::all_of(request.reports(), is_complete)) {
+    caught_up_indexes_[request.sender().node_id()] = log_index;
+  }
+}
+
 void NodeTracker::SetHaltReason(const proto::Process& process, std::string reason) {
   halt_reasons_[process.id()] = {process.incarnation(), std::move(reason)};
 }

@@ -44,6 +44,12 @@ class NodeTracker {
   void RecordHeartbeat(const proto::Process& process, const proto::SyncRequest& request);
   // Counts as the first heartbeat of the run that process now describes.
   void RecordRegistration(const proto::Process& process, const proto::RegisterRequest& request);
+  // For a heartbeat whose positions a guarded write has checked, at the record log_index.
+  void RecordCheckedHeartbeat(const proto::SyncRequest& request, LogIndex log_index);
+  // As in proto::InspectLogResponse.
+  const absl::flat_hash_map<NodeId, LogIndex>& GetCaughtUpIndexes() const {
+    return caught_up_indexes_;
+  }
   // A node returns it in its next heartbeat, which bounds the age of that heartbeat.
   proto::CoordinatorTime GetCoordinatorTime() const;
   void SetHaltReason(const proto::Process& process, std::string reason);
@@ -92,6 +98,7 @@ class NodeTracker {
   WallClockStepDetector step_detector_;
   absl::flat_hash_map<NodeId, Heartbeat> heartbeats_;
   absl::flat_hash_map<NodeId, HaltReason> halt_reasons_;
+  absl::flat_hash_map<NodeId, LogIndex> caught_up_indexes_;
 };
 
 }  // namespace waybill

@@ -10,6 +10,8 @@ namespace waybill {
 namespace {
 
 constexpr Duration kFreezeRetryDelay = 20ms;
+// For a follower to read the record that has frozen the log.
+constexpr Duration kCatchUpTimeout = 500ms;
 constexpr ClusterVersion kMaxUnstatedClusterVersion = 2;
 
 Status CheckRecoveryRecord(const proto::LogRecord& record, size_t byte_count, LogHead head) {
@@ -48,10 +50,15 @@ void AddPendingParts(const ClusterState& state, proto::InspectLogResponse& respo
 }  // namespace
 
 RecoveryHandler::RecoveryHandler(Runtime& runtime, CoordinationLog& log, LogFollower& follower,
-                                 std::string address)
-    : runtime_(runtime), log_(log), follower_(follower), address_(std::move(address)) {}
+                                 const NodeTracker& node_tracker, std::string address)
+    : runtime_(runtime),
+      log_(log),
+      follower_(follower),
+      node_tracker_(node_tracker),
+      address_(std::move(address)) {}
 
-void RecoveryHandler::AddMethods(RpcServer& server) {
+void RecoveryHandler::AddMethods(RpcServer& server, uint64_t registration_nonce) {
+  registration_nonce_ = registration_nonce;
   server.AddMethod(kInspectLogMethod, [this](proto::InspectLogRequest request) {
     return HandleInspectLog(std::move(request));
   });
@@ -126,6 +133,11 @@ Task<StatusOr<proto::InspectLogResponse>> RecoveryHandler::HandleInspectLog(
       tail.record.first_retained_index() == GetFirstIndex(GetEpoch(tail.head.index))) {
     co_return absl::UnavailableError("the coordinator has not yet loaded its state from etcd");
   }
+  const TimePoint deadline = runtime_.clock.GetTime() + kCatchUpTimeout;
+  while (tail.NeedsRecovery() && follower_.IsLoaded() && follower_.GetStopStatus().ok() &&
+         follower_.GetHead().index < tail.head.index && runtime_.clock.GetTime() < deadline) {
+    co_await SleepFor(runtime_.clock, kFreezeRetryDelay);
+  }
 
   const SharedTopology topology = follower_.GetState().GetTopology();
   if (!tail.NeedsRecovery()) {
@@ -158,9 +170,23 @@ Task<StatusOr<proto::InspectLogResponse>> RecoveryHandler::HandleInspectLog(
   if (topology == nullptr) co_return response;
   *response.mutable_topology() = topology->GetMessage();
   response.set_state_index(follower_.GetState().GetIndex());
-  if (tail.NeedsRecovery()) AddLastInserts(follower_.GetState(), response);
+  if (tail.NeedsRecovery()) {
+    AddLastInserts(follower_.GetState(), response);
+    AddContinuity(tail.head, response);
+  }
   AddPendingParts(follower_.GetState(), response);
   co_return response;
+}
+
+void RecoveryHandler::AddContinuity(LogHead head, proto::InspectLogResponse& response) const {
+  if (follower_.GetHead() != head || !follower_.GetDivergence().ok()) return;
+  for (const proto::Process& process : response.topology().processes()) {
+    if (process.registration_nonce() == registration_nonce_) {
+      response.set_incarnation_at_head(process.incarnation());
+    }
+  }
+  const auto& indexes = node_tracker_.GetCaughtUpIndexes();
+  response.mutable_caught_up_indexes()->insert(indexes.begin(), indexes.end());
 }
 
 Task<StatusOr<proto::AppendRecoveryRecordResponse>> RecoveryHandler::HandleAppendRecord(

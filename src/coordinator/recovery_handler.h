@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/log/log_follower.h"
+#include "coordinator/node_tracker.h"
 #include "rpc/rpc_server.h"
 
 namespace waybill {
@@ -10,9 +11,10 @@ namespace waybill {
 class RecoveryHandler {
  public:
   RecoveryHandler(Runtime& runtime, CoordinationLog& log, LogFollower& follower,
-                  std::string address);
+                  const NodeTracker& node_tracker, std::string address);
 
-  void AddMethods(RpcServer& server);
+  // registration_nonce is that of this run.
+  void AddMethods(RpcServer& server, uint64_t registration_nonce);
 
   // Logs the follower's divergence in the background, so that it outlives this process.
   void StartFreeze();
@@ -30,6 +32,8 @@ class RecoveryHandler {
       proto::AppendRecoveryRecordRequest request);
 
   Task<StatusOr<LogTail>> ReadTail();
+  // Adds the evidence that the frozen log, which ends with head, lacks nothing.
+  void AddContinuity(LogHead head, proto::InspectLogResponse& response) const;
   Task<> RunFreeze();
   // Has no effect on a log that needs a recovery already, or that has replaced the follower's.
   Task<Status> FreezeLog(std::string reason);
@@ -37,7 +41,9 @@ class RecoveryHandler {
   Runtime& runtime_;
   CoordinationLog& log_;
   LogFollower& follower_;
+  const NodeTracker& node_tracker_;
   const std::string address_;
+  uint64_t registration_nonce_ = 0;
   TaskScope tasks_;
 };
 

@@ -258,6 +258,9 @@ Task<StatusOr<proto::SyncResponse>> RequestHandler::HandleSync(proto::SyncReques
       is_periodic || request.should_omit_large_updates() || request.cursors_size() != 1;
   if (has_all_cursors && !request.is_log_suspect() && FindSender(request.sender()) != nullptr) {
     follower_.GetConfirmation().AddWitness(*state_.GetTopology(), request);
+    if (follower_.GetStopStatus().ok()) {
+      node_tracker_.RecordCheckedHeartbeat(request, state_.GetIndex());
+    }
   }
   co_return co_await MakeSyncResponse(request, true);
 }

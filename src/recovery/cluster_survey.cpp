@@ -131,6 +131,21 @@ bool IsSeeding(const Topology& topology, const proto::ReplicaAssignment& replica
            IsIntact(&node, FromProto(shard.hash_range()))));
 }
 
+const proto::NodeRun& FindRun(const NodeRuns& runs, const std::string& node_name) {
+  const auto found = runs.find(node_name);
+  return found == runs.end() ? proto::NodeRun::default_instance() : found->second;
+}
+
+// A replica that was activated while it was absent, and has run since its return, was not emptied,
+// although it is not intact. It may have become a holder, so it still counts as missing.
+bool IsReturnedSeed(const Topology& topology, const proto::Shard& shard,
+                    const proto::ReplicaAssignment& replica, const proto::SurveyNodeResponse& node,
+                    const NodeRuns& runs) {
+  const LogIndex start_index = FindRun(runs, node.node_name()).start_index();
+  return start_index != 0 && GetEpoch(start_index) < GetEpoch(topology.GetVersion()) &&
+         !node.has_lost_files() && WasActivatedWhileAbsent(topology, shard, replica);
+}
+
 }  // namespace
 
 Status ClusterSurvey::CheckClusterId(ClusterId cluster_id, std::string_view source) {
@@ -161,13 +176,19 @@ Status ClusterSurvey::AddTopology(const proto::Topology& topology) {
   return OkStatus();
 }
 
-Status ClusterSurvey::AddLog(const proto::InspectLogResponse& log, LogIndex head_index) {
+Status ClusterSurvey::AddLog(const proto::InspectLogResponse& log) {
   // Release 3 sends no state_index.
   LogIndex index = std::max(log.state_index(), log.topology().version());
   for (const proto::ManifestEntry& entry : log.last_inserts()) {
     index = std::max(index, entry.last_insert_version());
   }
-  if (index > head_index) current_coordinators_.insert(log.header().rpc_address());
+  if (index > head_index_) current_coordinators_.insert(log.header().rpc_address());
+  if (log.incarnation_at_head() != 0 && log.head().index() == head_index_) {
+    incarnations_at_head_[log.header().rpc_address()] = log.incarnation_at_head();
+    for (const auto& [node_id, caught_up_index] : log.caught_up_indexes()) {
+      caught_up_indexes_[node_id] = std::max(caught_up_indexes_[node_id], caught_up_index);
+    }
+  }
   return AddTopology(log.topology());
 }
 
@@ -252,29 +273,50 @@ Status ClusterSurvey::CheckIntactReplicas(bool allows_data_loss) const {
       allows_data_loss ? "no intact replica" : "more than one replica that is not intact", details);
 }
 
+// A coordinator knows of each commit that it has confirmed, and would contradict a log without it.
+bool ClusterSurvey::IsLogCompleteFor(NodeId node_id) const {
+  const auto caught_up = caught_up_indexes_.find(node_id);
+  return caught_up != caught_up_indexes_.end() &&
+         std::ranges::all_of(topology_.processes(), [&](const proto::Process& process) {
+           const auto incarnation = incarnations_at_head_.find(process.rpc_address());
+           return process.role() != proto::ROLE_COORDINATOR ||
+                  (incarnation != incarnations_at_head_.end() &&
+                   incarnation->second <= caught_up->second);
+         });
+}
+
 std::string ClusterSurvey::DescribeUncertainty(const Topology& topology, const proto::Shard& shard,
-                                               const CurrentRanges& current_ranges) const {
+                                               const NodeRuns& runs) const {
   const HashRange range = FromProto(shard.hash_range());
   std::vector<std::string> causes;
-  std::vector<std::string> unproven_names;
+  std::vector<std::string> intact_names;
+  bool is_log_complete = true;
   for (const proto::ReplicaAssignment& replica : shard.replicas()) {
-    const std::string& name = topology.FindProcess(replica.node_id())->name();
+    const proto::Process& process = *topology.FindProcess(replica.node_id());
     const ReplicaCondition condition = GetCondition(topology, replica, range);
-    const auto current = current_ranges.find(name);
-    if (condition == ReplicaCondition::kAbsent) {
-      causes.push_back(name + " did not answer");
-    } else if (condition == ReplicaCondition::kEmptied) {
-      causes.push_back(name + " was emptied");
-    } else if (condition == ReplicaCondition::kIntact &&
-               (current == current_ranges.end() || !current->second.Contains(range))) {
-      unproven_names.push_back(name);
+    if (condition == ReplicaCondition::kIntact) intact_names.push_back(process.name());
+    const bool is_absent = condition == ReplicaCondition::kAbsent;
+    if (is_absent || (condition == ReplicaCondition::kEmptied &&
+                      !IsReturnedSeed(topology, shard, replica, *FindNode(process), runs))) {
+      causes.push_back(process.name() + (is_absent ? " did not answer" : " was emptied"));
+      is_log_complete = is_log_complete && IsLogCompleteFor(process.id());
     }
   }
   if (causes.empty()) return "";
+  std::vector<std::string> unproven_names;
+  for (const std::string& name : intact_names) {
+    const proto::NodeRun& run = FindRun(runs, name);
+    // Otherwise an old copy of a directory may have caught up with an old copy of the log.
+    const bool has_seen_last_log = is_log_complete || run.known_index() > head_index_;
+    if (!has_seen_last_log || !HashRangeSet(run.current_ranges()).Contains(range)) {
+      unproven_names.push_back(name);
+    }
+  }
   if (!unproven_names.empty()) {
     return fmt::format("; shard {}: {}, and {} cannot show being current", shard.id(),
                        fmt::join(causes, ", "), fmt::join(unproven_names, " and "));
   }
+  if (is_log_complete) return "";
   // The others may have been cut off while a new replica joined. Its appender knows of it.
   for (const proto::Process& process : topology_.processes()) {
     if (process.role() == proto::ROLE_COORDINATOR &&
@@ -286,12 +328,12 @@ std::string ClusterSurvey::DescribeUncertainty(const Topology& topology, const p
   return "";
 }
 
-Status ClusterSurvey::CheckAbsentReplicas(const CurrentRanges& current_ranges) const {
+Status ClusterSurvey::CheckAbsentReplicas(const NodeRuns& runs) const {
   const Topology topology(topology_);
   std::string details;
   size_t failed_count = 0;
   for (const proto::Shard& shard : topology_.shards()) {
-    const std::string detail = DescribeUncertainty(topology, shard, current_ranges);
+    const std::string detail = DescribeUncertainty(topology, shard, runs);
     if (!detail.empty() && ++failed_count <= kMaxDescribedShardCount) details += detail;
   }
   if (failed_count == 0) return OkStatus();
@@ -300,6 +342,30 @@ Status ClusterSurvey::CheckAbsentReplicas(const CurrentRanges& current_ranges) c
                    "copy of events{}; if its data cannot return, and no other data directory is an "
                    "old copy or missing, pass --allow-absent",
                    failed_count, topology_.shards_size(), details);
+}
+
+std::set<std::string> ClusterSurvey::ListNodesBesideMissingReplicas() const {
+  const Topology topology(MakeRecoveredTopology(highest_epoch_ + 1));
+  std::set<std::string> names;
+  std::set<ShardId> shard_ids;
+  const auto get_name = [&](const proto::ReplicaAssignment& replica) {
+    return topology.FindProcess(replica.node_id())->name();
+  };
+  for (size_t previous_count = SIZE_MAX; previous_count != shard_ids.size();) {
+    previous_count = shard_ids.size();
+    for (const proto::Shard& shard : topology.GetMessage().shards()) {
+      if (std::ranges::none_of(shard.replicas(), [&](const proto::ReplicaAssignment& replica) {
+            return !IsRestoringReplica(shard, replica.replica_id()) ||
+                   names.contains(get_name(replica));
+          })) {
+        continue;
+      }
+      shard_ids.insert(shard.id());
+      for (const auto& replica : shard.replicas()) names.insert(get_name(replica));
+    }
+  }
+  if (std::ssize(shard_ids) == topology_.shards_size()) names.clear();
+  return names;
 }
 
 void ClusterSurvey::RecoverReplicas(const Topology& topology, uint64_t epoch, proto::Shard& shard,

@@ -14,17 +14,19 @@
 
 namespace waybill {
 
-// By node name, the hashes with which a node had caught up while it ran on the lost log. A node
-// that has restarted since cannot show that its directory is not an old copy.
-using CurrentRanges = std::map<std::string, HashRangeSet>;
+// By node name, the runs that were registered when the log stopped. A node that has restarted
+// since cannot show that its directory is not an old copy.
+using NodeRuns = std::map<std::string, proto::NodeRun>;
 
 // What the nodes of one cluster have answered.
 class ClusterSurvey {
  public:
+  // head_index is that of the log that is being replaced.
+  explicit ClusterSurvey(LogIndex head_index = 0) : head_index_(head_index) {}
+
   // All three fail with kFailedPrecondition for another cluster than the earlier calls named.
   Status AddTopology(const proto::Topology& topology);
-  // head_index is that of the log that is being replaced.
-  Status AddLog(const proto::InspectLogResponse& log, LogIndex head_index);
+  Status AddLog(const proto::InspectLogResponse& log);
   Status AddNode(const proto::SurveyNodeResponse& node);
 
   // The newest topology so far, with the processes of all of them; without shards if there is none.
@@ -39,7 +41,11 @@ class ClusterSurvey {
   Status CheckIntactReplicas(bool allows_data_loss) const;
   // Fails with kFailedPrecondition if a replica is absent or emptied, and may have held the only
   // copy of an event, because the other holder may be an old copy or an unknown, absent replica.
-  Status CheckAbsentReplicas(const CurrentRanges& current_ranges) const;
+  Status CheckAbsentReplicas(const NodeRuns& runs) const;
+  // The nodes of the shards with an absent or emptied replica, and of all shards that share a node
+  // with those, since a damaged part may belong to any shard of its node. Empty if no other
+  // remains.
+  std::set<std::string> ListNodesBesideMissingReplicas() const;
   // Treats the node as absent.
   void RemoveNode(const std::string& name) { nodes_.erase(name); }
   // The topology of a new epoch. No process is registered, every replica is active, and every node
@@ -58,10 +64,13 @@ class ClusterSurvey {
                                bool allows_data_loss) const;
   // Empty if shard passes CheckAbsentReplicas.
   std::string DescribeUncertainty(const Topology& topology, const proto::Shard& shard,
-                                  const CurrentRanges& current_ranges) const;
+                                  const NodeRuns& runs) const;
+  // Whether the log has every commit since a time at which the node had caught up with it.
+  bool IsLogCompleteFor(NodeId node_id) const;
   void RecoverReplicas(const Topology& topology, uint64_t epoch, proto::Shard& shard,
                        ReplicaId& last_replica_id) const;
 
+  LogIndex head_index_;
   ClusterId cluster_id_ = 0;
   uint64_t highest_epoch_ = 0;
   uint64_t highest_order_version_ = 0;
@@ -70,6 +79,9 @@ class ClusterSurvey {
   std::map<std::string, proto::SurveyNodeResponse> nodes_;  // By name, without topologies.
   // The addresses of the coordinators that have run since before the loss of the log.
   std::set<std::string> current_coordinators_;
+  // From the coordinators whose state is that of the log's head: by address, and by node id.
+  std::map<std::string, LogIndex> incarnations_at_head_;
+  std::map<NodeId, LogIndex> caught_up_indexes_;
 };
 
 }  // namespace waybill

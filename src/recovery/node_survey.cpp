@@ -13,15 +13,15 @@ constexpr size_t kMaxDescribedErrorCount = 4;
 
 class NodeSurvey {
  public:
-  NodeSurvey(Runtime& runtime, RpcClient& rpc, SurveyOptions options, CurrentRanges& current_ranges)
+  NodeSurvey(Runtime& runtime, RpcClient& rpc, SurveyOptions options, NodeRuns& runs)
       : clock_(runtime.clock),
         rpc_(rpc),
         options_(std::move(options)),
-        current_ranges_(current_ranges) {}
+        runs_(runs),
+        survey_(options_.head_index) {}
 
   Task<StatusOr<ClusterSurvey>> CollectAnswers(std::span<const proto::InspectLogResponse> logs) {
-    for (const proto::InspectLogResponse& log : logs)
-      CO_RETURN_IF_ERROR(survey_.AddLog(log, options_.head_index));
+    for (const proto::InspectLogResponse& log : logs) CO_RETURN_IF_ERROR(survey_.AddLog(log));
     for (const std::string& address : options_.seed_addresses) AddAddress(address);
     AddAddresses(survey_.GetTopology());
     const TimePoint start_time = clock_.GetTime();
@@ -44,7 +44,7 @@ class NodeSurvey {
   Status CheckReplicas(const ClusterSurvey& survey, bool allows_data_loss) const {
     RETURN_IF_ERROR(survey.CheckIntactReplicas(allows_data_loss));
     if (allows_data_loss || options_.allows_absent_nodes) return OkStatus();
-    return survey.CheckAbsentReplicas(current_ranges_);
+    return survey.CheckAbsentReplicas(runs_);
   }
 
   // Such a node may be unable to store its new manifests, and one of release 3 cannot restore its
@@ -85,14 +85,19 @@ class NodeSurvey {
     while (IsRetryable(error = co_await TrySurvey(address))) co_await SleepFor(clock_, kRetryDelay);
   }
 
+  bool ShouldFence(const std::string& node_name) const {
+    const std::set<std::string>& names = options_.selected_node_names;
+    return options_.should_fence && (names.empty() || names.contains(node_name));
+  }
+
   Task<Status> TrySurvey(std::string address) {
     // The first answer proves that the node is this cluster's, before it is made to restart.
+    proto::SurveyNodeRequest request;
     for (const bool should_fence : {false, true}) {
-      proto::SurveyNodeRequest request;
       request.set_should_fence(should_fence);
       CO_ASSIGN_OR_RETURN(const proto::SurveyNodeResponse node,
                           co_await rpc_.Call(kSurveyNodeMethod, {address}, request, kCallTimeout));
-      const bool is_last_request = should_fence == options_.should_fence;
+      const bool is_last_request = should_fence || !ShouldFence(node.node_name());
       const Status status =
           is_last_request ? survey_.AddNode(node) : survey_.AddTopology(node.topology());
       // A stored address may have passed to another cluster's node, but a seed is a mistake.
@@ -100,8 +105,14 @@ class NodeSurvey {
         seed_error_.Update(AddContext(status, "seed " + address));
       }
       CO_RETURN_IF_ERROR(status);
-      if (node.known_index() > options_.head_index) {
-        current_ranges_[node.node_name()] = HashRangeSet(node.current_ranges());
+      if (node.known_index() != 0 || node.start_index() != 0) {
+        proto::NodeRun& run = runs_[node.node_name()];
+        *run.mutable_current_ranges() = node.current_ranges();
+        run.set_known_index(node.known_index());
+        run.set_start_index(node.start_index());
+      }
+      if (const auto run = runs_.find(node.node_name()); run != runs_.end()) {
+        *request.mutable_fenced_run() = run->second;
       }
       AddAddresses(node.topology());
       if (is_last_request) break;
@@ -123,7 +134,7 @@ class NodeSurvey {
   Clock& clock_;
   RpcClient& rpc_;
   SurveyOptions options_;
-  CurrentRanges& current_ranges_;
+  NodeRuns& runs_;
   ClusterSurvey survey_;
   std::map<std::string, Status> errors_;  // The last result for each address.
   Status seed_error_;
@@ -134,8 +145,8 @@ class NodeSurvey {
 
 Task<StatusOr<ClusterSurvey>> SurveyNodes(Runtime& runtime, RpcClient& rpc,
                                           std::span<const proto::InspectLogResponse> logs,
-                                          SurveyOptions options, CurrentRanges& current_ranges) {
-  NodeSurvey survey(runtime, rpc, std::move(options), current_ranges);
+                                          SurveyOptions options, NodeRuns& runs) {
+  NodeSurvey survey(runtime, rpc, std::move(options), runs);
   co_return co_await survey.CollectAnswers(logs);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -15,6 +16,8 @@ struct SurveyOptions {
   bool allows_data_loss = false;
   bool allows_absent_nodes = false;
   bool should_fence = false;
+  // Unless it is empty, should_fence applies only to the nodes with these names.
+  std::set<std::string> selected_node_names;
   // Treats a node with a full disk as absent, if its shards can do without it.
   bool should_skip_full_nodes = false;
   // Of the log that is being replaced. A node that has seen a later record ran on the lost one.
@@ -27,9 +30,9 @@ struct SurveyOptions {
 };
 
 // Asks the seeds, and every node in the coordinators' logs or in a node's answer. Fails as
-// ClusterSurvey's checks do. It adds to current_ranges, which a fenced node no longer reports.
+// ClusterSurvey's checks do. It adds to runs, and leaves each with the node that it has fenced.
 Task<StatusOr<ClusterSurvey>> SurveyNodes(Runtime& runtime, RpcClient& rpc,
                                           std::span<const proto::InspectLogResponse> logs,
-                                          SurveyOptions options, CurrentRanges& current_ranges);
+                                          SurveyOptions options, NodeRuns& runs);
 
 }  // namespace waybill

@@ -149,7 +149,7 @@ class Recovery {
   }
 
   Task<StatusOr<RecoverResult>> RebuildLog(bool should_force) {
-    current_ranges_ = {};
+    node_runs_ = {};
     has_started_epoch_ = false;
     for (int attempt = 1;; ++attempt) {
       CO_ASSIGN_OR_RETURN(const proto::InspectLogResponse log, co_await ConfirmNeed(should_force));
@@ -250,6 +250,7 @@ class Recovery {
         .allows_data_loss = options_.allows_data_loss,
         .allows_absent_nodes = options_.allows_absent_nodes,
         .should_fence = should_fence,
+        .selected_node_names = selected_node_names_,
         .should_skip_full_nodes = plan_.losses.empty() && !options_.allows_data_loss,
         .head_index = log.head().index(),
         .grace_period = grace_period,
@@ -257,7 +258,7 @@ class Recovery {
         .on_wait = [this](const Status& cause) {
           ReportProgress(fmt::format("waiting: {}", cause));
         }};
-    auto survey = co_await SurveyNodes(runtime_, rpc_, logs_, std::move(options), current_ranges_);
+    auto survey = co_await SurveyNodes(runtime_, rpc_, logs_, std::move(options), node_runs_);
     if (survey.ok()) co_return survey;
     co_return MakeError(survey.status().code(),
                         "{}; no data was changed, and commits remain stopped; start the missing "
@@ -271,9 +272,22 @@ class Recovery {
     plan_ = {};
     co_await InspectCoordinators(log);
     // The first survey leaves the nodes serving reads, in case it ends in a refusal.
-    CO_RETURN_IF_ERROR((co_await Survey(log, false, options_.grace_period)).status());
-    CO_ASSIGN_OR_RETURN(proto::Topology topology,
-                        co_await SurveyReplicas(log, options_.grace_period));
+    CO_ASSIGN_OR_RETURN(const ClusterSurvey survey,
+                        co_await Survey(log, false, options_.grace_period));
+    // So do the other nodes, while these may have to wait for an absent one. The shards of these
+    // need every answer, so no grace period is necessary.
+    selected_node_names_ = survey.ListNodesBesideMissingReplicas();
+    if (!selected_node_names_.empty() && !options_.allows_data_loss) {
+      CO_RETURN_IF_ERROR((co_await CheckParts(log, /*grace_period=*/{})).status());
+    }
+    selected_node_names_.clear();
+    co_return co_await CheckParts(log, options_.grace_period);
+  }
+
+  // Does what PlanEpoch does, for selected_node_names_.
+  Task<StatusOr<proto::Topology>> CheckParts(const proto::InspectLogResponse& log,
+                                             Duration grace_period) {
+    CO_ASSIGN_OR_RETURN(proto::Topology topology, co_await SurveyReplicas(log, grace_period));
     if (!plan_.losses.empty() && !options_.allows_data_loss) {
       ReportProgress("waiting for every node: " + DescribeLosses());
       CO_ASSIGN_OR_RETURN(topology, co_await SurveyReplicas(log, options_.timeout));
@@ -354,7 +368,8 @@ class Recovery {
       requests.Spawn(AddStoredInserts(address, topology.GetClusterId(), logs));
     }
     co_await requests.WaitForAll();
-    CO_ASSIGN_OR_RETURN(plan_, co_await replica_survey_.PlanManifests(topology, logs));
+    CO_ASSIGN_OR_RETURN(
+        plan_, co_await replica_survey_.PlanManifests(topology, logs, selected_node_names_));
     co_return topology.GetMessage();
   }
 
@@ -472,7 +487,8 @@ class Recovery {
   CoordinatorClient coordinators_;
   ReplicaSurvey replica_survey_;
   std::vector<proto::InspectLogResponse> logs_;  // Of the coordinators that have a state.
-  CurrentRanges current_ranges_;
+  NodeRuns node_runs_;
+  std::set<std::string> selected_node_names_;  // As in SurveyOptions.
   ManifestPlan plan_;
   proto::LogHead head_;
   bool has_started_epoch_ = false;

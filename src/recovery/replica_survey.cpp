@@ -100,11 +100,16 @@ Task<StatusOr<Response>> ReplicaSurvey::CallNode(Method<Request, Response> metho
 }
 
 Task<StatusOr<ManifestPlan>> ReplicaSurvey::PlanManifests(
-    const Topology& topology, std::span<const proto::InspectLogResponse> logs) {
+    const Topology& topology, std::span<const proto::InspectLogResponse> logs,
+    std::set<std::string> node_names) {
+  const auto is_selected = [&](const proto::Process& node) {
+    return node_names.empty() || node_names.contains(node.name());
+  };
   // Concurrently, because a census may read all parts of a shard while every node is fenced.
   std::map<ShardId, Future<StatusOr<PartCensus>>> futures;
   TaskScope tasks;
   for (const proto::Shard& shard : topology.GetMessage().shards()) {
+    if (!std::ranges::all_of(ListRestoringNodes(topology, shard), is_selected)) continue;
     tasks.Spawn(StoreCensus(TakeCensus(topology, shard, logs), futures[shard.id()]));
   }
   std::map<ShardId, PartCensus> censuses;
@@ -121,6 +126,7 @@ Task<StatusOr<ManifestPlan>> ReplicaSurvey::PlanManifests(
   EntrySelector selector;
   std::map<ShardId, std::map<PartId, PartInfo>> needed_parts;
   for (const proto::Shard& shard : topology.GetMessage().shards()) {
+    if (!censuses.contains(shard.id())) continue;
     const PartCensus& census = censuses.at(shard.id());
     PartAccount account = census.AccountForParts();
     std::erase_if(account.damaged_unlisted_parts, is_explained);

@@ -32,9 +32,11 @@ class ReplicaSurvey {
       : clock_(clock), rpc_(rpc), timeout_(timeout) {}
 
   // topology is that of the new epoch, and its restoring replicas must all answer. logs are the
-  // answers of the coordinators.
+  // answers of the coordinators. If node_names is not empty, the plan has only the shards of those
+  // nodes, and only its losses are valid.
   Task<StatusOr<ManifestPlan>> PlanManifests(const Topology& topology,
-                                             std::span<const proto::InspectLogResponse> logs);
+                                             std::span<const proto::InspectLogResponse> logs,
+                                             std::set<std::string> node_names = {});
   // Replaces the list on each restoring node of topology. Skips those of an earlier release.
   Task<Status> StorePendingParts(const Topology& topology, const EntriesByShard& pending_parts);
   // Reads the copies of each part, on nodes in this order, until one is intact. Returns the parts

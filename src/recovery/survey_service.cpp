@@ -92,6 +92,24 @@ void SurveyService::SetDirectory(const DataDirectory& directory,
   identity_ = directory.GetIdentity().value_or(NodeIdentity{.node_name = node_name_});
 }
 
+void SurveyService::MarkRegistered() {
+  run_.Clear();
+  if (!keeper_.HasLostFiles()) run_.set_start_index(FindHighestIndex());
+  journals_ = nullptr;
+}
+
+LogIndex SurveyService::FindHighestIndex() const {
+  LogIndex index = keeper_.GetStored().topology().version();
+  if (journals_ == nullptr) return index;
+  for (const RecoveredJournal& journal : *journals_) {
+    // A restore after a rollback can raise the commit version to a later epoch. Its other bits are
+    // no log index.
+    const uint64_t commit_epoch = GetEpoch(journal.manifest.GetHeadCommitVersion());
+    index = std::max({index, journal.manifest.GetVersion(), commit_epoch << kEpochShift});
+  }
+  return index;
+}
+
 Status SurveyService::CheckSurvey(bool should_fence) const {
   if (directory_ == nullptr) return absl::UnavailableError("the node is starting");
   if (identity_.node_name != node_name_) {
@@ -120,7 +138,11 @@ Task<StatusOr<proto::SurveyNodeResponse>> SurveyService::HandleSurveyNode(
                              });
     CO_RETURN_IF_ERROR(CheckSurvey(true));
     response.set_is_disk_full(available_bytes.ok() && *available_bytes < kMinAvailableBytes);
+    if (request.has_fenced_run()) run_ = request.fenced_run();
   }
+  *response.mutable_current_ranges() = run_.current_ranges();
+  response.set_known_index(run_.known_index());
+  response.set_start_index(run_.start_index());
   for (const ShardState* shard : callbacks_.list_shards()) {
     if (!HasBecomeIntact(*shard)) continue;
     ToProto(shard->GetHashRange(), response.add_current_ranges());
@@ -135,14 +157,9 @@ Task<StatusOr<proto::SurveyNodeResponse>> SurveyService::HandleSurveyNode(
   *response.mutable_topology() = stored.topology();
   *response.mutable_intact_ranges() = stored.intact_ranges();
   response.set_has_lost_files(keeper_.HasLostFiles());
-  LogIndex highest_index = stored.topology().version();
+  response.set_highest_index(FindHighestIndex());
   if (journals_ != nullptr) {
     for (const RecoveredJournal& journal : *journals_) {
-      // A restore after a rollback can raise the commit version to a later epoch. Its other bits
-      // are no log index.
-      const uint64_t commit_epoch = GetEpoch(journal.manifest.GetHeadCommitVersion());
-      highest_index =
-          std::max({highest_index, journal.manifest.GetVersion(), commit_epoch << kEpochShift});
       response.set_highest_order_version(
           std::max(response.highest_order_version(), journal.manifest.GetHeadOrderVersion()));
       // A peer can pass on a cutoff that the node has not stored with its topology.
@@ -153,7 +170,6 @@ Task<StatusOr<proto::SurveyNodeResponse>> SurveyService::HandleSurveyNode(
       }
     }
   }
-  response.set_highest_index(highest_index);
   co_return response;
 }
 

@@ -32,7 +32,7 @@ class SurveyService {
 
   // Until this call, every request gets kUnavailable. journals must be valid until MarkRegistered.
   void SetDirectory(const DataDirectory& directory, const std::vector<RecoveredJournal>& journals);
-  void MarkRegistered() { journals_ = nullptr; }
+  void MarkRegistered();
 
  private:
   struct Scan {
@@ -41,6 +41,8 @@ class SurveyService {
   };
 
   Status CheckSurvey(bool should_fence) const;
+  // As SurveyNodeResponse::highest_index.
+  LogIndex FindHighestIndex() const;
   Task<StatusOr<proto::SurveyNodeResponse>> HandleSurveyNode(proto::SurveyNodeRequest request);
   Task<StatusOr<proto::SurveyReplicaResponse>> HandleSurveyReplica(
       proto::SurveyReplicaRequest request);
@@ -62,6 +64,7 @@ class SurveyService {
   const std::vector<RecoveredJournal>* journals_ = nullptr;  // Null once the node has registered.
   NodeIdentity identity_;                                    // As the directory had it at start-up.
   std::map<std::string, std::shared_ptr<Scan>> scans_;  // The running ones, by encoded request.
+  proto::NodeRun run_;  // The fenced run until the registration, and then only start_index.
   bool is_storing_list_ = false;
   TaskScope tasks_;
 };

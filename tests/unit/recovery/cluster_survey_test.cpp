@@ -14,6 +14,14 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 
 constexpr HashRange kAllHashes;
+constexpr LogIndex kHeadIndex = kFirstLogIndex + 10;
+
+proto::NodeRun MakeRun(LogIndex known_index, HashRange current_range = kAllHashes) {
+  proto::NodeRun run;
+  run.set_known_index(known_index);
+  ToProto(current_range, run.add_current_ranges());
+  return run;
+}
 
 // One shard on the nodes 1 to 3, and the spare node 4.
 class ClusterSurveyTest : public testing::Test {
@@ -64,7 +72,7 @@ class ClusterSurveyTest : public testing::Test {
   }
 
   proto::Topology topology_ = PlanTopology(MakeInitRequest(1, 3)).value();
-  ClusterSurvey survey_;
+  ClusterSurvey survey_{kHeadIndex};
 };
 
 TEST_F(ClusterSurveyTest, KeepsAFinalizeThatOnlyAnOlderTopologyWitnesses) {
@@ -100,26 +108,25 @@ TEST_F(ClusterSurveyTest, EmptiedReplicaNeedsCurrentPeersAndCurrentCoordinators)
   AddNode(1, {});
   AddNode(2);
   AddNode(3);
-  CurrentRanges current_ranges;
-  current_ranges["node-2"].InsertRange(kAllHashes);
-  EXPECT_THAT(GetMessage(survey_.CheckAbsentReplicas(current_ranges)),
+  NodeRuns runs;
+  runs["node-2"] = MakeRun(kHeadIndex + 1);
+  EXPECT_THAT(GetMessage(survey_.CheckAbsentReplicas(runs)),
               HasSubstr("node-1 was emptied, and node-3 cannot show being current"));
-  current_ranges["node-3"].InsertRange(kAllHashes);
+  runs["node-3"] = MakeRun(kHeadIndex + 1);
   proto::InspectLogResponse log;
   log.mutable_header()->set_rpc_address(coordinator.rpc_address());
   *log.mutable_topology() = topology_;
-  const LogIndex head_index = topology_.version() + 10;
-  log.set_state_index(head_index);
-  ASSERT_EQ(survey_.AddLog(log, head_index), OkStatus());
-  EXPECT_THAT(GetMessage(survey_.CheckAbsentReplicas(current_ranges)),
+  log.set_state_index(kHeadIndex);
+  ASSERT_EQ(survey_.AddLog(log), OkStatus());
+  EXPECT_THAT(GetMessage(survey_.CheckAbsentReplicas(runs)),
               HasSubstr("control cannot show that no other replica was added"));
-  log.set_state_index(head_index + 1);
-  ASSERT_EQ(survey_.AddLog(log, head_index), OkStatus());
-  EXPECT_EQ(survey_.CheckAbsentReplicas(current_ranges), OkStatus());
+  log.set_state_index(kHeadIndex + 1);
+  ASSERT_EQ(survey_.AddLog(log), OkStatus());
+  EXPECT_EQ(survey_.CheckAbsentReplicas(runs), OkStatus());
 
   AddFourthReplica(proto::REPLICA_STATE_ACTIVE);
   *log.mutable_topology() = topology_;
-  ASSERT_EQ(survey_.AddLog(log, head_index), OkStatus());
+  ASSERT_EQ(survey_.AddLog(log), OkStatus());
   EXPECT_THAT(GetRefusal(), HasSubstr("node-4 did not answer"));
 }
 
@@ -151,20 +158,25 @@ TEST_F(ClusterSurveyTest, ARepeatedRecoveryDoesNotCountAReturnedSeedingReplicaAs
   AddFourthReplica(proto::REPLICA_STATE_SEEDING);
   proto::SurveyNodeResponse node = MakeNode(4, {});
   for (uint64_t epoch = 2; epoch <= 4; ++epoch) {
-    survey_ = {};
+    survey_ = ClusterSurvey();
     for (const NodeId id : {1, 2, 3}) AddNode(id);
     topology_ = survey_.MakeRecoveredTopology(epoch);
   }
-  const auto check_survey = [&](LogIndex highest_index) {
-    survey_ = {};
+  const auto check_survey = [&](LogIndex highest_index, LogIndex start_index = 0) {
+    survey_ = ClusterSurvey();
     for (const NodeId id : {1, 2, 3}) AddNode(id);
     node.set_highest_index(highest_index);
     EXPECT_EQ(survey_.AddNode(node), OkStatus());
-    return std::string(GetMessage(survey_.CheckAbsentReplicas({})));
+    NodeRuns runs;
+    runs["node-4"].set_start_index(start_index);
+    return std::string(GetMessage(survey_.CheckAbsentReplicas(runs)));
   };
   EXPECT_EQ(check_survey(kFirstLogIndex), "");
   EXPECT_THAT(ListRecoveredNodes(), ElementsAre(1, 2, 3));
   EXPECT_THAT(check_survey(0), HasSubstr("node-4 was emptied"));
+  EXPECT_EQ(check_survey(topology_.version(), kFirstLogIndex), "");
+  EXPECT_THAT(check_survey(topology_.version(), topology_.version()),
+              HasSubstr("node-4 was emptied"));
   EXPECT_THAT(check_survey(topology_.version()), HasSubstr("node-4 was emptied"));
   // After the restore it may have voted, so its directory may be an old copy.
   topology_.mutable_shards(0)->clear_restoring_replica_ids();
@@ -174,7 +186,7 @@ TEST_F(ClusterSurveyTest, ARepeatedRecoveryDoesNotCountAReturnedSeedingReplicaAs
 TEST_F(ClusterSurveyTest, ARepeatedRecoveryDoesNotCountAPartlySeededReplicaAsEmptied) {
   AddFourthReplica(proto::REPLICA_STATE_SEEDING);
   for (uint64_t epoch = 2; epoch <= 4; ++epoch) {
-    survey_ = {};
+    survey_ = ClusterSurvey();
     AddNode(1);
     AddNode(2);
     AddNode(4, {{0, 1000}});
@@ -193,7 +205,7 @@ TEST_F(ClusterSurveyTest, ARepeatedRecoveryDoesNotCountAPartlySeededReplicaAsEmp
 
 TEST_F(ClusterSurveyTest, ARepeatedRecoveryDoesNotCountAPartlyReleasedReplicaAsEmptied) {
   for (uint64_t epoch = 2; epoch <= 4; ++epoch) {
-    survey_ = {};
+    survey_ = ClusterSurvey();
     AddNode(1);
     AddNode(2);
     AddNode(4, {{0, 1000}});
@@ -305,15 +317,66 @@ TEST_F(ClusterSurveyTest, KeepsTheLastDurationAndTheHighestCutoffOfAnyTopology) 
 TEST_F(ClusterSurveyTest, AbsentReplicaNeedsTheOthersToBeCurrent) {
   AddNode(1);
   AddNode(2);
-  CurrentRanges current_ranges;
-  current_ranges["node-1"].InsertRange(kAllHashes);
-  current_ranges["node-2"].InsertRange({0, 1000});
-  EXPECT_THAT(std::string(GetMessage(survey_.CheckAbsentReplicas(current_ranges))),
+  NodeRuns runs;
+  runs["node-1"] = MakeRun(kHeadIndex + 1);
+  runs["node-2"] = MakeRun(kHeadIndex + 1, {0, 1000});
+  EXPECT_THAT(std::string(GetMessage(survey_.CheckAbsentReplicas(runs))),
               HasSubstr("node-3 did not answer, and node-2 cannot show"));
-  current_ranges["node-2"].InsertRange(kAllHashes);
-  EXPECT_EQ(survey_.CheckAbsentReplicas(current_ranges), OkStatus());
+  runs["node-2"] = MakeRun(kHeadIndex);
+  EXPECT_THAT(GetMessage(survey_.CheckAbsentReplicas(runs)), HasSubstr("node-2 cannot show"));
+  runs["node-2"] = MakeRun(kHeadIndex + 1);
+  EXPECT_EQ(survey_.CheckAbsentReplicas(runs), OkStatus());
   AddNode(3);
   EXPECT_EQ(survey_.CheckAbsentReplicas({}), OkStatus());
+}
+
+TEST_F(ClusterSurveyTest, CompleteLogNeedsEveryCoordinatorSinceTheAbsentReplicaWasCaughtUp) {
+  for (const NodeId id : {5, 6}) {
+    proto::Process& coordinator = *topology_.add_processes();
+    coordinator.set_id(id);
+    coordinator.set_name(fmt::format("control-{}", id));
+    coordinator.set_role(proto::ROLE_COORDINATOR);
+    coordinator.set_rpc_address(coordinator.name());
+  }
+  AddNode(1);
+  AddNode(2);
+  const auto add_log = [&](const std::string& address, LogIndex incarnation) {
+    proto::InspectLogResponse log;
+    log.mutable_header()->set_rpc_address(address);
+    log.mutable_head()->set_index(kHeadIndex);
+    log.set_incarnation_at_head(incarnation);
+    (*log.mutable_caught_up_indexes())[3] = kHeadIndex - 5;
+    EXPECT_EQ(survey_.AddLog(log), OkStatus());
+  };
+  NodeRuns runs = {{"node-1", MakeRun(kHeadIndex)}, {"node-2", MakeRun(kHeadIndex - 1)}};
+  add_log("control-5", kHeadIndex - 9);
+  EXPECT_FALSE(survey_.CheckAbsentReplicas(runs).ok());
+  add_log("control-6", /*incarnation=*/0);
+  EXPECT_FALSE(survey_.CheckAbsentReplicas(runs).ok());
+  add_log("control-6", kHeadIndex - 4);
+  EXPECT_FALSE(survey_.CheckAbsentReplicas(runs).ok());
+  add_log("control-6", kHeadIndex - 5);
+  EXPECT_EQ(survey_.CheckAbsentReplicas(runs), OkStatus());
+  runs.erase("node-2");
+  EXPECT_THAT(GetMessage(survey_.CheckAbsentReplicas(runs)), HasSubstr("node-2 cannot show"));
+}
+
+TEST_F(ClusterSurveyTest, ListsTheNodesOfTheShardsWithAMissingReplica) {
+  topology_ = PlanTopology(MakeInitRequest(2, 6)).value();
+  topology_.set_version(kFirstLogIndex);
+  const NodeId absent_id = topology_.shards(0).replicas(0).node_id();
+  for (NodeId id = 1; id <= 6; ++id) {
+    if (id == absent_id) continue;
+    const int shard_index = FindAssignment(topology_.shards(0), id) != nullptr ? 0 : 1;
+    AddNode(id, {FromProto(topology_.shards(shard_index).hash_range())});
+  }
+  std::set<std::string> expected_names;
+  for (const auto& replica : topology_.shards(0).replicas()) {
+    expected_names.insert(MakeNodeName(replica.node_id()));
+  }
+  EXPECT_EQ(survey_.ListNodesBesideMissingReplicas(), expected_names);
+  AddNode(topology_.shards(0).replicas(1).node_id());  // Now it has both shards.
+  EXPECT_TRUE(survey_.ListNodesBesideMissingReplicas().empty());
 }
 
 TEST_F(ClusterSurveyTest, KeepsTheOperatorChangesThatARegressedLogLacks) {
