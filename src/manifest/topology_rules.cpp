@@ -278,8 +278,12 @@ class ShardChangePlanner {
   }
 
   Status CheckTopologySize() const {
-    const size_t size =
+    size_t size =
         topology_.GetMessage().ByteSizeLong() + effect_.ByteSizeLong() - shard_.ByteSizeLong();
+    // Each bucket has its own page, and follows the first record of an epoch.
+    for (const proto::KeyBucket& bucket : topology_.GetMessage().api_keys().buckets()) {
+      size -= bucket.ByteSizeLong();
+    }
     if (size <= kMaxTopologySize) return OkStatus();
     return MakeError(StatusCode::kOutOfRange,
                      "the topology would take {} bytes, above the limit of {}", size,

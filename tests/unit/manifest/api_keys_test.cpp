@@ -2,6 +2,7 @@
 
 #include "manifest/key_buckets.h"
 #include "manifest/topology_delta.h"
+#include "manifest/topology_rules.h"
 #include "unit/manifest/topology_fixture.h"
 
 namespace waybill {
@@ -106,6 +107,19 @@ TEST_F(ApiKeysTest, SendsTheKeysInADeltaOnlyAfterAChange) {
   const proto::Topology delta = MakeTopologyDelta(GetTopology().GetMessage(), base.version());
   EXPECT_FALSE(delta.has_api_keys());
   EXPECT_EQ(ApplyTopologyDelta(base, delta).api_keys().keys_size(), 1);
+}
+
+TEST_F(ApiKeysTest, KeysDoNotCountTowardsTheTopologySize) {
+  SubmitChange(MakeKeyAddition('a'));
+  for (int index = 0; GetKeys().ByteSizeLong() <= kMaxTopologySize; ++index) {
+    proto::KeyChange change = MakeKeyAddition(char(index), proto::KEY_ROLE_LIMITED_READ);
+    change.mutable_added()->mutable_digest()->replace(1, 4, fmt::format("{:04}", index));
+    for (const char letter : std::string_view("abcdefghijkl")) {
+      change.mutable_added()->mutable_limit()->add_fields(std::string(60, letter));
+    }
+    ASSERT_NO_FATAL_FAILURE(SubmitChange(change));
+  }
+  ApplyChange(kSplitChange);
 }
 
 TEST_F(ApiKeysTest, LimitedKeyHasNoOtherRoleAndIsOnlyInABucket) {
