@@ -38,6 +38,10 @@ Task<StatusOr<etcd::StatusResponse>> EtcdAdmin::GetStatus(std::string endpoint, 
 
 Task<StatusOr<etcd::MemberListResponse>> EtcdAdmin::ListMembersAfterCommit(std::string endpoint) {
   CO_RETURN_IF_ERROR(co_await DeleteKey(endpoint, "waybill/v1/absent"));
+  co_return co_await ListMembers(std::move(endpoint));
+}
+
+Task<StatusOr<etcd::MemberListResponse>> EtcdAdmin::ListMembers(std::string endpoint) {
   etcd::MemberListResponse response;
   CO_RETURN_IF_ERROR(co_await client_.CallEndpoint(endpoint, internal::kEtcdMemberListMethod,
                                                    etcd::Empty(), response, kTimeout));

@@ -35,6 +35,8 @@ class EtcdAdmin {
 
   // Succeeds only if the member knows a leader, and has applied the log up to its own start.
   Task<StatusOr<etcd::StatusResponse>> GetStatus(std::string endpoint, Duration timeout = kTimeout);
+  // As the member has applied them.
+  Task<StatusOr<etcd::MemberListResponse>> ListMembers(std::string endpoint);
   // Commits an entry that changes no key, and then lists the members. So the members that ran
   // during the call are a quorum, and the list is current. It also works while the quota is full.
   Task<StatusOr<etcd::MemberListResponse>> ListMembersAfterCommit(std::string endpoint);

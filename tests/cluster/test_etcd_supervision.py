@@ -20,6 +20,7 @@ from harness.etcd_health import is_voting_member
 from harness.events import make_batch
 from harness.recorded_load import record_load
 from harness.releases import get_previous_binary
+from harness.slow_processes import limit_cpu
 from harness.waiting import wait_until
 
 LAUNCH_TIMEOUT_SECONDS = 3
@@ -162,3 +163,23 @@ def test_launchers_of_the_previous_release_take_part_in_a_cold_start(cluster, me
             load.wait_for_service()
         cluster.bring_up()
     assert [members.get_member_id(name) for name in members.list_names()] == member_ids
+
+
+@pytest.mark.soak
+def test_election_timeout_returns_to_normal_on_half_of_the_cpu_time(cluster, members):
+    leader_name = members.find_leader()
+    with delay_etcd_syncs(cluster, SYNC_DELAY_US), cluster.pause_processes(leader_name):
+        wait_until(
+            lambda: max(list_election_timeouts(cluster)) > NORMAL_ELECTION_TIMEOUT_MS,
+            "a longer election timeout",
+        )
+    members.wait_for_voters()
+    pids = list_member_pids(cluster)
+
+    def has_normal_timeouts():
+        pids[:] = filter(None, list_member_pids(cluster))  # Each reset restarts a member.
+        return list_election_timeouts(cluster) == [NORMAL_ELECTION_TIMEOUT_MS] * 3
+
+    # The pauses of 60 ms are shorter than the normal election timeout.
+    with limit_cpu(pids, share=0.5, period_seconds=0.12):
+        wait_until(has_normal_timeouts, "the normal election timeout", 40)

@@ -18,7 +18,6 @@ from harness.commands import BINARY_PATH, start_waybill
 from harness.etcd import erase_etcd
 from harness.etcd_health import wait_until_etcd_is_healthy
 from harness.events import make_batch, make_event, sort_events
-from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.operations import forget_node
 from harness.recorded_load import record_load
 from harness.releases import (
@@ -255,15 +254,18 @@ def test_finalize_names_a_launcher_that_was_rolled_back(cluster):
         assert finalize_upgrade(cluster)["cluster_version"] == CURRENT_VERSION
 
 
-@mark_known_issue("finalize does not check an etcd launcher that is down")
 def test_finalize_names_a_stopped_launcher_of_the_previous_release(cluster):
     cluster.run_command("local", "stop", "etcd-1")
     cluster.run_command("local", "start", "etcd-1", "--binary", get_previous_binary())
     wait_until_etcd_is_healthy(cluster)
     cluster.run_command("local", "stop", "etcd-1")
-    result = cluster.run_command("upgrade", "finalize", expected_exit_code=None)
-    with expect_known_issue():
-        assert result.returncode == 1
+    address = cluster.list_processes()["etcd-1"]["http_url"].removeprefix("http://")
+    assert address in cluster.run_command("upgrade", "finalize", expected_exit_code=1).stderr
+    cluster.start_processes("etcd-1")
+    wait_until_etcd_is_healthy(cluster)
+    with cluster.pause_processes("etcd-1"):
+        cluster.get_api().save_events(make_batch(1))
+        assert address in cluster.run_command("upgrade", "finalize", expected_exit_code=1).stderr
 
 
 def test_previous_release_does_not_call_a_new_part_corrupt(new_cluster, tmp_path):

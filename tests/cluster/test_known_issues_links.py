@@ -1,28 +1,9 @@
 """Link faults that stop a cluster. See docs/known-issues.md."""
 
-import time
-
-from harness.etcd import EtcdMembers
 from harness.events import make_batch
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.network import start_isolated_cluster
 from harness.waiting import wait_until
-
-
-@mark_known_issue("the leader's heartbeats arrive, so no election starts")
-def test_writes_continue_if_the_etcd_leader_drops_large_packets(tmp_path):
-    with start_isolated_cluster(tmp_path / "cluster", 2) as cluster:
-        time.sleep(5)  # The appender first moves the leader to its own host.
-        api, leader_name = cluster.get_api(), EtcdMembers(cluster).find_leader()
-        follower_names = [name for name in cluster.list_processes("etcd") if name != leader_name]
-        matches = cluster.network.build_one_way_matches([leader_name], follower_names)
-        # The log records of two shards are smaller than a real MTU.
-        with cluster.network.drop_packets(matches, "meta length > 300"):
-            for _ in range(100):
-                with expect_known_issue():
-                    wait_until(
-                        lambda: api.post_events(make_batch(40)).status_code == 200, "a write", 20
-                    )
 
 
 @mark_known_issue("duplicates need a sync that was sent within a second, and do not wait for one")

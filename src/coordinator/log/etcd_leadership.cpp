@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/log.h"
 #include "coordinator/log/etcd_log.h"
 
 namespace waybill {
@@ -9,6 +10,8 @@ namespace {
 
 // Whoever has moved the leadership away, to stop or remove a member, has finished by then.
 constexpr Duration kMinLeaderAge = 1500ms;
+// Longer than the interval of the health checks, which commit, and shorter than a launcher's wait.
+constexpr Duration kMinStallDuration = 1500ms;
 // Appends wait for a transfer.
 constexpr Duration kTransferTimeout = 250ms;
 constexpr Duration kTransferPollInterval = 1ms;
@@ -56,6 +59,10 @@ Task<> EtcdLeadership::PollMember(std::string endpoint, Member& member) {
         member.leader_change_time = now;
         pacer_.RecordAnomaly(now, kMinLeaderAge);
       }
+      if (status->term() != member.status.term() ||
+          status->commit_index() != member.status.commit_index()) {
+        member.progress_time = now;
+      }
       member.status = *status;
       member.round_trip.AddSample(now - start_time, now);
       member.is_caught_up = status->header().revision() >= expected_revision;
@@ -69,6 +76,7 @@ Task<> EtcdLeadership::PollMember(std::string endpoint, Member& member) {
     });
     if (member.IsLeader() && has_latest_term && start_time >= last_transfer_time_) {
       latest_revision_ = member.status.header().revision();
+      if (!clock_.IsStarved()) BackOffIfStalled(endpoint, member, start_time);
       if (log_.IsAppending()) log_.GetClient().PreferEndpoint(endpoint);
     }
     expected_revision = latest_revision_;
@@ -76,6 +84,22 @@ Task<> EtcdLeadership::PollMember(std::string endpoint, Member& member) {
     co_await pacer_.WaitForNextProbe(
         clock_, now, kTickInterval / 2 + Duration(random_() % kTickInterval.count()));
   }
+}
+
+// The member's launcher forces an election, which a transfer would undo.
+void EtcdLeadership::BackOffIfStalled(const std::string& endpoint, Member& leader,
+                                      TimePoint poll_time) {
+  if (poll_time < std::max(leader.progress_time + kMinStallDuration, leader.backoff_end_time))
+    return;
+  const Duration delay = leader.stall_backoff.GetNextDelay();
+  leader.backoff_end_time = poll_time + delay;
+  LogWarning("etcd's leader commits nothing, and will not be made the leader again for a while",
+             {{"endpoint", endpoint}, {"backoff_ms", delay / 1ms}});
+}
+
+uint64_t EtcdLeadership::GetTerm(const std::string& endpoint) const {
+  const auto member = members_.find(endpoint);
+  return member == members_.end() ? 0 : member->second.status.term();
 }
 
 void EtcdLeadership::FillReport(proto::ControlHostReport& report) const {
@@ -95,7 +119,8 @@ void EtcdLeadership::FillReport(proto::ControlHostReport& report) const {
   report.set_is_leader(own_member.IsLeader());
   report.set_can_lead(!own_member.IsLeader() && own_member.is_caught_up &&
                       !FindEndpoint(own_member.status.leader_id()).empty() &&
-                      now >= own_member.leader_change_time + kMinLeaderAge);
+                      now >= own_member.leader_change_time + kMinLeaderAge &&
+                      now >= own_member.backoff_end_time);
 }
 
 std::string EtcdLeadership::FindEndpoint(uint64_t member_id) const {
@@ -113,6 +138,9 @@ Task<Status> EtcdLeadership::MoveLeader(uint64_t member_id) {
   const std::string endpoint = FindEndpoint(member_id);
   if (endpoint.empty()) {
     co_return MakeError(StatusCode::kUnavailable, "etcd member {:x} does not answer", member_id);
+  }
+  if (clock_.GetTime() < members_.at(endpoint).backoff_end_time) {
+    co_return MakeError(StatusCode::kUnavailable, "{} has recently led without a commit", endpoint);
   }
   TaskScope transfer;
   transfer.Spawn(RepeatTransferRequest(members_.at(endpoint).status.leader_id(), member_id));

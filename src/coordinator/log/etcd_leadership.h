@@ -6,6 +6,7 @@
 #include "coordinator/log/probe_latency.h"
 #include "coordinator/log/probe_pacer.h"
 #include "etcd/etcd_admin.h"
+#include "runtime/backoff.h"
 
 namespace waybill {
 
@@ -19,6 +20,8 @@ class EtcdLeadership {
   EtcdLeadership(Runtime& runtime, EtcdLog& log, ProbePacer& pacer);
 
   const std::string& GetOwnEndpoint() const { return own_endpoint_; }
+  // Of the member's last status. 0 if it has not answered.
+  uint64_t GetTerm(const std::string& endpoint) const;
   ProbePacer& GetPacer() const { return pacer_; }
   // Fills the fields about etcd, except sync.
   void FillReport(proto::ControlHostReport& report) const;
@@ -35,11 +38,16 @@ class EtcdLeadership {
     ProbeLatency round_trip;
     TimePoint leader_change_time;
     bool is_caught_up = false;
+    TimePoint progress_time;  // When status first showed its term and its commit index.
+    // A member that has led without a commit does not receive the leadership until then.
+    TimePoint backoff_end_time = TimePoint::min();
+    Backoff stall_backoff{1min, 1h};
     TaskScope poll;
   };
 
   Task<> FollowEndpoints();
   Task<> PollMember(std::string endpoint, Member& member);
+  static void BackOffIfStalled(const std::string& endpoint, Member& leader, TimePoint poll_time);
   // Empty if no such member answers.
   std::string FindEndpoint(uint64_t member_id) const;
   Task<> RepeatTransferRequest(uint64_t leader_id, uint64_t member_id);

@@ -54,6 +54,12 @@ Task<StatusOr<double>> FetchQuota(Runtime& runtime, std::string endpoint,
   co_return ParseMetric(text, "etcd_server_quota_backend_bytes");
 }
 
+Task<StatusOr<std::string>> FetchVariables(Runtime& runtime, std::string endpoint,
+                                           std::shared_ptr<TlsContext> tls) {
+  CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, endpoint, tls));
+  co_return co_await client->FetchBody({.target = "/debug/vars"});
+}
+
 // Since the member started.
 struct SyncTotals {
   double seconds = 0;
@@ -98,6 +104,7 @@ Task<> EtcdMonitor::PollMember(std::string endpoint, Member& member) {
       member.is_up = true;
       member.is_running.reset();
       RecordNames(*list);
+      co_await RefreshVariables(endpoint, member);
     } else {
       down_time = std::min(down_time, clock.GetTime() + kMinDownDuration);
       if (clock.GetTime() >= down_time) member.is_up = false;
@@ -272,27 +279,54 @@ void EtcdMonitor::AddClusterStatus(proto::ClusterStatusResponse& status) const {
   }
 }
 
-// A launcher does not register, but its etcd publishes the command line of the current run.
-Task<> EtcdMonitor::AddIfLauncherIsOlder(std::string endpoint, ClusterVersion version,
-                                         std::set<std::string>& endpoints) {
-  const auto client = CreateClient(runtime_, endpoint, tls_);
-  if (!client.ok()) co_return;
-  const StatusOr<std::string> text = co_await (*client)->FetchBody({.target = "/debug/vars"});
-  if (text.ok() && HasOlderLauncher(*text, version)) endpoints.insert(endpoint);
+// Each start of a launcher changes the leader, so one request in each term is enough.
+Task<> EtcdMonitor::RefreshVariables(std::string endpoint, Member& member) {
+  const uint64_t term = leadership_.GetTerm(endpoint);
+  if (term == 0 || term == member.variables_term) co_return;
+  member.variables.clear();
+  StatusOr<std::string> text = co_await FetchVariables(runtime_, endpoint, tls_);
+  member.variables_term = text.ok() ? term : 0;
+  if (text.ok()) member.variables = *std::move(text);
+}
+
+// A launcher does not register, but its etcd publishes the command line of the current run. A
+// member that is only paused or cut off is in the run that was last seen.
+Task<> EtcdMonitor::CheckLauncher(std::string endpoint, ClusterVersion version,
+                                  std::set<std::string>& older_endpoints,
+                                  std::set<std::string>& unknown_endpoints) {
+  StatusOr<std::string> text = co_await FetchVariables(runtime_, endpoint, tls_);
+  if (const auto member = members_.find(endpoint); absl::IsDeadlineExceeded(text.status()) &&
+                                                   member != members_.end() &&
+                                                   !member->second.variables.empty()) {
+    text = member->second.variables;
+  }
+  if (!text.ok()) {
+    unknown_endpoints.insert(endpoint);
+  } else if (HasOlderLauncher(*text, version)) {
+    older_endpoints.insert(endpoint);
+  }
 }
 
 Task<Status> EtcdMonitor::CheckLauncherVersions(ClusterVersion version) {
   std::set<std::string> older_endpoints;
+  std::set<std::string> unknown_endpoints;
   TaskGroup members;
   for (const std::string& endpoint : log_.ListEndpoints()) {
-    members.Spawn(AddIfLauncherIsOlder(endpoint, version, older_endpoints));
+    members.Spawn(CheckLauncher(endpoint, version, older_endpoints, unknown_endpoints));
   }
   co_await members.WaitForAll();
-  if (older_endpoints.empty()) co_return OkStatus();
+  if (!older_endpoints.empty()) {
+    co_return MakeError(StatusCode::kFailedPrecondition,
+                        "cannot finalize cluster version {}; first restart `waybill etcd` with the "
+                        "new binary for the members at {}",
+                        version, fmt::join(older_endpoints, ", "));
+  }
+  if (unknown_endpoints.empty()) co_return OkStatus();
   co_return MakeError(StatusCode::kFailedPrecondition,
-                      "cannot finalize cluster version {}; first restart `waybill etcd` with the "
-                      "new binary for the members at {}",
-                      version, fmt::join(older_endpoints, ", "));
+                      "cannot finalize cluster version {}, because the etcd member at {} does not "
+                      "answer, and its release is unknown; start `waybill etcd` there with the new "
+                      "binary, or run `waybill coordinator replace`",
+                      version, fmt::join(unknown_endpoints, ", "));
 }
 
 Task<> EtcdMonitor::AddMetrics(MetricSet& metrics) {

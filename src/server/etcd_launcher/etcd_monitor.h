@@ -31,7 +31,7 @@ class EtcdMonitor {
   Task<StatusOr<proto::CheckEtcdMembersResponse>> CheckMembers(
       proto::CheckEtcdMembersRequest request);
   void AddLatencies(proto::ControlHostReport& report) const;
-  // Fails with kFailedPrecondition if a voter that answers has a launcher without version.
+  // Fails with kFailedPrecondition unless the launcher of each voter is known to support version.
   Task<Status> CheckLauncherVersions(ClusterVersion version);
 
  private:
@@ -48,6 +48,8 @@ class EtcdMonitor {
     std::optional<bool> is_running;                 // Probed only while there is no quorum.
     TimePoint link_sample_time = TimePoint::min();  // When the last sample of links was requested.
     PeerLinks links;
+    std::string variables;        // etcd's /debug/vars, which has its command line.
+    uint64_t variables_term = 0;  // The member's Raft term before variables was read.
     TaskScope probe;
     TaskScope poll;
   };
@@ -63,8 +65,10 @@ class EtcdMonitor {
   bool IsConnected(const Member& member, const Member& peer) const;
   Task<> PollSyncLatency();
   void RecordNames(const etcd::MemberListResponse& list);
-  Task<> AddIfLauncherIsOlder(std::string endpoint, ClusterVersion version,
-                              std::set<std::string>& endpoints);
+  Task<> RefreshVariables(std::string endpoint, Member& member);
+  Task<> CheckLauncher(std::string endpoint, ClusterVersion version,
+                       std::set<std::string>& older_endpoints,
+                       std::set<std::string>& unknown_endpoints);
   Task<> AddMemberMetrics(std::string endpoint, MetricSet& metrics);
   Task<std::optional<double>> GetQuota(std::string endpoint);
 

@@ -16,6 +16,7 @@
 #include "server/etcd_launcher/election_observer.h"
 #include "server/etcd_launcher/election_timeout.h"
 #include "server/etcd_launcher/etcd_version.h"
+#include "server/etcd_launcher/leader_watchdog.h"
 #include "server/etcd_launcher/member_directory.h"
 #include "server/etcd_launcher/member_marks.h"
 #include "server/etcd_launcher/output_relay.h"
@@ -34,6 +35,7 @@ constexpr Duration kForkCheckInterval = 1s;
 constexpr Duration kCredentialCheckInterval = 1s;
 // One stale read must not replace a member.
 constexpr int kMinStaleReadCount = 2;
+constexpr int kMaxFastCommitAttempts = 2;
 
 Task<> WaitForExit(Runtime& runtime, pid_t pid, FileDescriptor output, LogWriter& log_writer,
                    std::shared_ptr<ElectionObserver> elections, Future<int> result) {
@@ -89,6 +91,8 @@ class Supervisor {
         tasks.Spawn(RestartForCredentials(etcd, CredentialTracker(*credentials)));
       tasks.Spawn(ExcludeAbsentMembers());
       tasks.Spawn(StopIfExcluded(etcd));
+      tasks.Spawn(DeposeStalledLeader(runtime_.clock, admin_, endpoint_, etcd,
+                                      election_timeout_.GetTimeout()));
       const Status status = ConvertWaitStatus(co_await wait_status.TakeValue());
       tasks.CancelTasks();
       if (!is_excluded_ && !is_restarting_) co_return status;
@@ -309,6 +313,7 @@ class Supervisor {
     auto read_tail = [path = config_.data_directory] {
       etcd::LogTail tail;
       ReadMemberDirectory(path, &tail).IgnoreError();
+      tail.clear_entry_checksums();
       return tail.SerializeAsString();
     };
     std::string body =
@@ -318,10 +323,15 @@ class Supervisor {
   }
 
   Task<std::optional<EtcdMembers>> ListMembersIfCommitIsFast(std::string endpoint) {
-    const TimePoint deadline = runtime_.clock.GetTime() + ElectionTimeout::kMinimum / 2;
-    const auto list = co_await admin_.ListMembersAfterCommit(std::move(endpoint));
-    if (!list.ok() || runtime_.clock.GetTime() > deadline) co_return std::nullopt;
-    co_return list->members();
+    // A slow disk delays every commit. A pause that is too short for an election delays one.
+    for (int attempt = 0; attempt < kMaxFastCommitAttempts; ++attempt) {
+      const TimePoint start_time = runtime_.clock.GetTime();
+      const auto list = co_await admin_.ListMembersAfterCommit(endpoint);
+      const Duration elapsed = runtime_.clock.GetTime() - start_time;
+      if (!list.ok() || elapsed > ElectionTimeout::kMinimum) break;
+      if (elapsed <= ElectionTimeout::kMinimum / 2) co_return list->members();
+    }
+    co_return std::nullopt;
   }
 
   Task<std::optional<EtcdMembers>> ListVotersIfAllAreFast() {

@@ -32,14 +32,16 @@ def delay_syncs(pids, delay_us, path=None):
 
 @contextlib.contextmanager
 def limit_cpu(pids, share, period_seconds=0.1):
-    """Let the processes run only for share of each period."""
+    """Let the processes run only for share of each period. The caller may update pids."""
     stop_event = threading.Event()
 
     def run_cycles():
         while not stop_event.is_set():
+            cycle_pids = list(pids)
             for signal_number, fraction in ((signal.SIGSTOP, 1 - share), (signal.SIGCONT, share)):
-                for pid in pids:
-                    os.kill(pid, signal_number)
+                for pid in cycle_pids:
+                    with contextlib.suppress(ProcessLookupError):
+                        os.kill(pid, signal_number)
                 stop_event.wait(fraction * period_seconds)
 
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
