@@ -223,14 +223,15 @@ StatusOr<bool> RunNodeOnLoop(EventLoop& loop, const NodeConfig& config,
 
 }  // namespace
 
-Status RunNode(NodeConfig config) {
+Status ResolveNodeConfig(NodeConfig& config) {
   NodeOptions& options = config.options;
   ASSIGN_OR_RETURN(options.rpc_advertised_address,
                    ResolveAdvertisedAddress("--listen", options.rpc_listen_address, "--advertise",
                                             options.rpc_advertised_address));
-  ASSIGN_OR_RETURN(const std::string http_address,
+  std::string& http_address = config.http_advertised_address;
+  ASSIGN_OR_RETURN(http_address,
                    ResolveAdvertisedAddress("--http-listen", options.http_listen_address,
-                                            "--http-advertise", config.http_advertised_address));
+                                            "--http-advertise", http_address));
   RETURN_IF_ERROR(CheckNodeSecurity(config));
   ASSIGN_OR_RETURN(options.backup.buckets, ConfigureBucketStorage(config.s3));
   options.http_url = MakeUrl(http_address, config.security.UsesTls());
@@ -241,6 +242,12 @@ Status RunNode(NodeConfig config) {
   for (const std::string& address : options.coordinator_addresses) {
     RETURN_IF_ERROR(ValidateAddress("--coordinators", address));
   }
+  return OkStatus();
+}
+
+Status RunNode(NodeConfig config) {
+  NodeOptions& options = config.options;
+  const std::string& http_address = config.http_advertised_address;
   ASSIGN_OR_RETURN(LogWriter* const log_writer, PrepareProcess(options.name, config.log));
   LogInfo("starting the node", {{"version", GetBinaryVersion()},
                                 {"pid", getpid()},
@@ -264,14 +271,18 @@ Status RunNode(NodeConfig config) {
   }
 }
 
-Status RunCoordinator(CoordinatorConfig config) {
+Status ResolveCoordinatorConfig(CoordinatorConfig& config) {
   CoordinatorOptions& options = config.options;
   ASSIGN_OR_RETURN(options.advertised_address,
                    ResolveAdvertisedAddress("--listen", options.listen_address, "--advertise",
                                             options.advertised_address));
   RETURN_IF_ERROR(config.security.CheckListener("--listen", options.listen_address));
   if (options.data_directory.empty()) options.data_directory = GetDefaultDataDirectory(options);
-  RETURN_IF_ERROR(ValidateEtcdEndpoints(config.etcd_endpoints, config.security.UsesTls()));
+  return ValidateEtcdEndpoints(config.etcd_endpoints, config.security.UsesTls());
+}
+
+Status RunCoordinator(CoordinatorConfig config) {
+  CoordinatorOptions& options = config.options;
   ASSIGN_OR_RETURN(LogWriter* const log_writer, PrepareProcess(options.name, config.log));
   LogInfo("starting the coordinator",
           {{"version", GetBinaryVersion()},

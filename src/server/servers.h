@@ -44,9 +44,14 @@ StatusOr<LogWriter*> PrepareProcess(const std::string& name, const LogOptions& l
 // Logs error, and ends the process with exit code 1 without handling another event.
 [[noreturn]] void ExitOnFatalError(const Status& error);
 
-// These return OK at SIGTERM or SIGINT, and an error if config is invalid. A later fatal
-// error is logged, and ends the process with exit code 1, as does a second signal to a node that is
-// still in Node::Stop.
+// These derive the omitted values of config, and read no file. They fail with kInvalidArgument if
+// only another configuration can succeed.
+Status ResolveNodeConfig(NodeConfig& config);
+Status ResolveCoordinatorConfig(CoordinatorConfig& config);
+
+// config has been resolved. These return OK at SIGTERM or SIGINT, and an error of the start. A
+// later fatal error is logged, and ends the process with exit code 1, as does a second signal to a
+// node that is still in Node::Stop.
 Status RunNode(NodeConfig config);
 Status RunCoordinator(CoordinatorConfig config);
 

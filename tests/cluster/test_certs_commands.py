@@ -148,7 +148,7 @@ def test_plaintext_beyond_loopback_needs_the_insecure_flag(tmp_path, role, flag,
         arguments, flags = build_server_arguments(role, tmp_path, port)
         flags |= {advertise_flag: flags[flag], flag: flags[flag].replace("127.0.0.1", "0.0.0.0")}
         arguments += format_flags(flags)
-        error = run_waybill(*arguments, expected_exit_code=1).stderr
+        error = run_waybill(*arguments, expected_exit_code=2).stderr
         assert all(text in error for text in (f"{flag} 0.0.0.0", "--tls-dir", "--insecure"))
 
         (tmp_path / "config.toml").write_text("insecure = true")
@@ -168,15 +168,17 @@ def test_server_refuses_unusable_certificates(ca_directory, tmp_path, base_port)
     directory = ca_directory / "hosts/store"
     identity_path = directory / "identity.pem"
 
-    def get_start_error(role="node", **overrides):
+    def get_start_error(role="node", exit_code=1, **overrides):
         arguments, flags = build_server_arguments(role, tmp_path, base_port)
         flags |= {f"--{key.replace('_', '-')}": value for key, value in overrides.items()}
         arguments += [*format_flags(flags), "--tls-dir", directory]
-        return run_waybill(*arguments, expected_exit_code=1).stderr
+        return run_waybill(*arguments, expected_exit_code=exit_code).stderr
 
     assert "wrong role" in get_start_error("coordinator")
     assert "wrong role" in get_start_error("etcd")
-    assert "must use https://" in get_start_error("coordinator", etcd=f"http://[::1]:{base_port}")
+    assert "must use https://" in get_start_error(
+        "coordinator", 2, etcd=f"http://[::1]:{base_port}"
+    )
     assert "advertised host localhost" in get_start_error(advertise=f"localhost:{base_port}")
     assert "advertised host localhost" in get_start_error(http_advertise=f"localhost:{base_port}")
     certificate = run_openssl("x509", "-in", identity_path)

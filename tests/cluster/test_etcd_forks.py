@@ -252,3 +252,49 @@ def test_coordinator_ignores_an_address_that_another_cluster_reuses(cluster, tmp
             wait_until(lambda: "registered as" in coordinator.read_stderr(), "a registration")
             assert "new" not in [entry["name"] for entry in other.get_status()["coordinators"]]
             assert "new" in [entry["name"] for entry in cluster.get_status()["coordinators"]]
+
+
+def fork_member_with_a_higher_term(cluster, members, tmp_path):
+    copy_members(cluster, tmp_path)
+    for name in MEMBER_NAMES * 3:  # Each transfer raises the term of the branch that is lost.
+        members.move_leader(name)
+    members.put_key("etcd-0", "lost")
+    restore_members(cluster, tmp_path, MEMBER_NAMES[1:])
+    cluster.run_command("local", "start", *MEMBER_NAMES[1:], "--force-start")
+    wait_until(
+        lambda: any(MARK_MESSAGE in cluster.read_log(name) for name in MEMBER_NAMES[1:]), "the mark"
+    )
+    members.put_key("etcd-1", "kept", repeat_count=30)
+    cluster.start_processes(*cluster.list_processes("coordinator"))
+    cluster.get_api().save_events(make_batch(10))
+
+
+def assert_quorum_keeps_its_branch(cluster, members):
+    api = cluster.get_api()
+    wait_until(lambda: api.post_events(make_batch(1)).status_code == 200, "a write", 20)
+    members.wait_for_voters()
+    assert all(members.has_key(name, "kept") for name in MEMBER_NAMES)
+
+
+def test_forked_member_that_starts_without_a_quorum_does_not_lead(cluster, members, tmp_path):
+    fork_member_with_a_higher_term(cluster, members, tmp_path)
+    cluster.kill_processes("etcd-2")
+    log_offset = len(cluster.read_log("etcd-0"))
+    cluster.start_processes("etcd-0")
+    wait_until(
+        lambda: any(
+            message in cluster.read_log("etcd-0")[log_offset:]
+            for message in ("became leader", "will rejoin")
+        ),
+        "the launch plan of etcd-0",
+    )
+    cluster.start_processes("etcd-2")
+    assert_quorum_keeps_its_branch(cluster, members)
+
+
+@pytest.mark.soak
+def test_forked_member_does_not_lead_after_a_restart_of_all(cluster, members, tmp_path):
+    fork_member_with_a_higher_term(cluster, members, tmp_path)
+    cluster.kill_processes(*MEMBER_NAMES[1:])
+    cluster.start_processes(*MEMBER_NAMES)
+    assert_quorum_keeps_its_branch(cluster, members)

@@ -82,14 +82,14 @@ def check_scope(root):
 
 
 def check_restart_policy(root):
-    """Status 2 is an error in the configuration, but also a panic of etcd."""
+    """Status 2 is an error in the configuration."""
     for name in SERVER_NAMES:
         unit_path = root / f"lib/systemd/system/waybill-{name}.service"
         paths = [unit_path, *unit_path.with_suffix(".service.d").iterdir()]
         text = "".join(path.read_text() for path in paths)
         assert re.findall(r"^Restart=(.*)", text, re.M) == ["always"]
         final_statuses = re.findall(r"^RestartPreventExitStatus=(.*)", text, re.M)
-        assert final_statuses == ([] if name == "etcd" else ["2"])
+        assert final_statuses == ["2"]
 
 
 def check_examples(root, working_directory):

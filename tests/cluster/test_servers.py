@@ -125,7 +125,7 @@ def test_unusable_data_directory_is_fatal(tmp_path, addresses):
 def test_wildcard_listener_needs_an_advertised_address(tmp_path, addresses):
     address = next(addresses).replace("127.0.0.1", "0.0.0.0")
     flags = [*build_node_flags(tmp_path, addresses), f"--http-listen={address}"]
-    assert "--http-advertise" in run_waybill("node", *flags, expected_exit_code=1).stderr
+    assert "--http-advertise" in run_waybill("node", *flags, expected_exit_code=2).stderr
 
 
 @pytest.mark.parametrize(

@@ -148,6 +148,10 @@ void CommandSet::AddConfigFlag(CLI::App& command, std::vector<std::string> requi
   entry.required_flags = std::move(required_flags);
 }
 
+void CommandSet::SetResolver(CLI::App& command, std::function<Status()> resolve) {
+  commands_.at(&command).resolve = std::move(resolve);
+}
+
 const CommandSet::Command& CommandSet::ParseArguments(int argument_count,
                                                       const char* const* arguments) {
   CheckAmbiguousArguments({arguments, size_t(argument_count)});
@@ -172,6 +176,14 @@ const CommandSet::Command& CommandSet::ParseArguments(int argument_count,
   return command;
 }
 
+Status CommandSet::CheckArguments(int argument_count, const char* const* arguments) {
+  try {
+    return ParseArguments(argument_count, arguments).resolve();
+  } catch (const CLI::ParseError& error) {
+    return absl::InvalidArgumentError(error.what());
+  }
+}
+
 int CommandSet::Run(int argument_count, const char* const* arguments) {
   const Command* command = nullptr;
   try {
@@ -183,6 +195,10 @@ int CommandSet::Run(int argument_count, const char* const* arguments) {
     if (error.get_exit_code() == 0) return root_.exit(error);  // --help or --version.
     PrintError(MakeError(StatusCode::kInvalidArgument, "{}; see --help", error.what()));
     return kUsageExitCode;
+  }
+  if (const Status status = command->resolve(); !status.ok()) {
+    PrintError(status);
+    return absl::IsInvalidArgument(status) ? kUsageExitCode : EXIT_FAILURE;
   }
   Status status = command->action(is_json_ ? OutputFormat::kJson : OutputFormat::kText);
   status.Update(FlushOutput());
@@ -232,8 +248,9 @@ CLI::Option* AddListFlag(CLI::App& command, const std::string& name,
   return command.add_option(name, values, description)->delimiter(',')->allow_extra_args(false);
 }
 
-int RunCommandLine(int argument_count, const char* const* arguments) {
-  CommandSet commands;
+namespace {
+
+void AddAllCommands(CommandSet& commands) {
   AddLocalCommands(commands);
   AddClientCommands(commands);
   AddChangeCommands(commands);
@@ -245,7 +262,22 @@ int RunCommandLine(int argument_count, const char* const* arguments) {
   AddKeyCommands(commands);
   AddCompletionCommand(commands);
   AddBackupCommands(commands);
+}
+
+}  // namespace
+
+int RunCommandLine(int argument_count, const char* const* arguments) {
+  CommandSet commands;
+  AddAllCommands(commands);
   return commands.Run(argument_count, arguments);
+}
+
+Status CheckCommandLine(std::span<const std::string> arguments) {
+  std::vector<const char*> pointers = {"waybill"};
+  for (const std::string& argument : arguments) pointers.push_back(argument.c_str());
+  CommandSet commands;
+  AddAllCommands(commands);
+  return commands.CheckArguments(int(pointers.size()), pointers.data());
 }
 
 }  // namespace waybill

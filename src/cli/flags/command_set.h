@@ -39,12 +39,19 @@ class CommandSet {
   // required_flags must be set in one of the two.
   void AddConfigFlag(CLI::App& command, std::vector<std::string> required_flags);
 
+  // resolve runs after the flags and the keys have been read. Its kInvalidArgument is a usage
+  // error.
+  void SetResolver(CLI::App& command, std::function<Status()> resolve);
+
+  // Does what Run does before the command's action.
+  Status CheckArguments(int argument_count, const char* const* arguments);
   // Returns the exit code.
   int Run(int argument_count, const char* const* arguments);
 
  private:
   struct Command {
     Action action;
+    std::function<Status()> resolve = OkStatus;
     std::string config_path;
     std::vector<std::string> required_flags;
   };

@@ -14,6 +14,7 @@ void AddLauncherCommand(CommandSet& commands) {
                                           "Run an etcd member, once it can start safely",
                                           [&](OutputFormat) { return RunEtcdLauncher(config); });
   commands.AddConfigFlag(command, {"--name", "--data-dir", "--members"});
+  commands.SetResolver(command, [&] { return ResolveEtcdConfig(config); });
   command.add_option("--name", config.name, "Name of the coordinator on this host");
   command.add_option("--data-dir", config.data_directory, "Data directory");
   AddListFlag(command, "--members", config.member_addresses,

@@ -65,6 +65,7 @@ void AddNodeCommand(CommandSet& commands) {
   CLI::App& command = commands.AddCommand(commands.GetRoot(), "node", "Run a storage node",
                                           [&](OutputFormat) { return RunNode(config); });
   commands.AddConfigFlag(command, {"--name", "--rack", "--data-dir", "--coordinators"});
+  commands.SetResolver(command, [&] { return ResolveNodeConfig(config); });
   command.add_option("--name", options.name, "Name that is unique in the cluster");
   command.add_option("--rack", options.rack, "Failure domain");
   command.add_option("--data-dir", options.data_directory, "Data directory");
@@ -130,6 +131,7 @@ void AddCoordinatorCommand(CommandSet& commands) {
   CLI::App& command = commands.AddCommand(commands.GetRoot(), "coordinator", "Run a coordinator",
                                           [&](OutputFormat) { return RunCoordinator(config); });
   commands.AddConfigFlag(command, {"--name", "--rack", "--etcd"});
+  commands.SetResolver(command, [&] { return ResolveCoordinatorConfig(config); });
   command.add_option("--name", options.name, "Name that is unique in the cluster");
   command.add_option("--rack", options.rack, "Failure domain");
   command.add_option("--data-dir", options.data_directory,

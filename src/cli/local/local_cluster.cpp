@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <iterator>
 
+#include "cli/flags/command_line.h"
 #include "cli/flags/config_file.h"
 #include "cli/init.h"
 #include "cli/key_file.h"
@@ -261,7 +262,10 @@ StatusOr<std::vector<std::string>> LocalCluster::ListEndpoints() const {
 Status LocalCluster::CheckStartPrerequisites(LocalProcess process,
                                              const std::string& binary_path) const {
   process.binary_path = binary_path;
-  return BuildSpawnOptions(process).status();
+  ASSIGN_OR_RETURN(const SpawnOptions spawn, BuildSpawnOptions(process));
+  // A process cannot go back to its previous binary if that refuses the config file too.
+  return AddContext(CheckCommandLine(spawn.arguments),
+                    fmt::format("{} would not start", process.name));
 }
 
 Status LocalCluster::StartProcesses(const ProcessList& processes, const StartOptions& options) {

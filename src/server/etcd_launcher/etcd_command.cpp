@@ -1,5 +1,6 @@
 #include "server/etcd_launcher/etcd_command.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <filesystem>
@@ -100,9 +101,12 @@ bool HasOlderLauncher(std::string_view command_line, ClusterVersion version) {
 }
 
 std::vector<std::string> BuildEtcdEnvironment(std::vector<std::string> environment) {
-  // etcd refuses to start if an ETCD_ variable duplicates a flag.
+  // etcd refuses to start if an ETCD_ variable duplicates a flag, and would send its peer traffic
+  // to the proxy that HTTP_PROXY or https_proxy names.
   std::erase_if(environment, [](const std::string& variable) {
-    return variable.starts_with("ETCD_") || variable.starts_with("GOMAXPROCS=");
+    const std::string name = variable.substr(0, variable.find('='));
+    return name.starts_with("ETCD_") || name == "GOMAXPROCS" ||
+           absl::EndsWithIgnoreCase(name, "_proxy");
   });
   // One transaction is in flight at a time, so more threads would only add wake-ups.
   environment.emplace_back("GOMAXPROCS=2");

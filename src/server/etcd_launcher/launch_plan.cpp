@@ -221,7 +221,37 @@ bool IsFromCommandLine(const etcd::Member& member) {
   return !member.name().empty() && member.client_urls().empty();
 }
 
+// Within one history, Raft gives a log every entry that a less advanced log has committed.
+bool OverwritesCommit(const etcd::LogTail& tail, const DirectorySummary& peer) {
+  const DirectorySummary& own = tail.directory();
+  if (own.cluster_id() != peer.cluster_id() || std::pair(own.last_term(), own.last_index()) <
+                                                   std::pair(peer.last_term(), peer.last_index())) {
+    return false;
+  }
+  if (own.last_index() < peer.commit_index()) return true;
+  const uint64_t distance = own.last_index() - peer.commit_index();
+  return peer.commit_checksum() != 0 && distance < uint64_t(tail.entry_checksums_size()) &&
+         tail.entry_checksums().rbegin()[int(distance)] != peer.commit_checksum();
+}
+
 }  // namespace
+
+ForkEvidence CompareLogs(const LaunchInput& input, const etcd::LogTail& own_tail,
+                         const etcd::LogTail* peer_tail) {
+  ForkEvidence evidence;
+  for (const etcd::Member& member : MergeMemberships(input.peers)) {
+    const EtcdPeer& peer = GetPeer(input, GetPeerUrl(member));
+    if (member.is_learner() || GetPeerUrl(member) == input.peer_url || !peer.IsPresent()) continue;
+    if (!peer.directory && peer_tail == nullptr) {
+      ++evidence.unknown_count;
+      continue;
+    }
+    const DirectorySummary& log = peer.directory ? *peer.directory : peer_tail->directory();
+    if (log.member_id() != member.id()) continue;
+    ++(OverwritesCommit(own_tail, log) ? evidence.conflicting_count : evidence.compatible_count);
+  }
+  return evidence;
+}
 
 void IgnoreForeignPeers(const std::string& own_url, std::map<std::string, EtcdPeer>& peers) {
   EtcdMembers known_members;

@@ -48,6 +48,7 @@ enum class LaunchAction : uint8_t {
   kWait,
   kHalt,
   kRemoveSelf,  // Archives the directory, and removes the member at this peer URL.
+  kArchive,     // Archives a forked directory, so that the next plan is that of an empty one.
   kAddSelf,     // Adds a learner with this peer URL.
   // These three start etcd. The last two archive the directory first.
   kResume,
@@ -76,6 +77,18 @@ LaunchPlan PlanLaunchWithQuorum(const LaunchInput& input, const etcd::MemberList
 
 // For when no running member is a leader.
 LaunchPlan PlanLaunchWithoutQuorum(const LaunchInput& input);
+
+// How a member's log relates to those of the other voters, when no leader can be asked.
+struct ForkEvidence {
+  // The voters with a committed entry that this log lacks, although it would win their election.
+  size_t conflicting_count = 0;
+  size_t compatible_count = 0;  // The other voters with a known log.
+  size_t unknown_count = 0;     // The running voters that have sent no tail.
+};
+
+// peer_tail is that of a running member, or null.
+ForkEvidence CompareLogs(const LaunchInput& input, const etcd::LogTail& own_tail,
+                         const etcd::LogTail* peer_tail);
 
 // Makes absent the peers of other etcd clusters, which have reused the address of a replaced host.
 void IgnoreForeignPeers(const std::string& own_url, std::map<std::string, EtcdPeer>& peers);

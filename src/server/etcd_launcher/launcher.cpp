@@ -168,14 +168,35 @@ class Launcher {
     return {.reason = std::string(GetMessage(error))};
   }
 
+  static LaunchPlan MakeArchivePlan() {
+    return {
+        .action = LaunchAction::kArchive,
+        .reason = "the log has forked from the quorum's, so this member will rejoin without it"};
+  }
+
+  const etcd::LogTail* GetPeerTail() const {
+    return runtime_.clock.GetTime() < peer_tail_expiry_time_ ? &peer_tail_ : nullptr;
+  }
+
   Task<LaunchPlan> PlanWithoutLeader() {
+    const ForkEvidence fork = CompareLogs(input_, own_tail_, GetPeerTail());
+    const bool may_be_forked =
+        fork.conflicting_count > 0 && fork.compatible_count == 0 && !input_.should_force_start;
+    if (may_be_forked && fork.conflicting_count > 1) co_return MakeArchivePlan();
+    if (may_be_forked && fork.unknown_count > 0) {
+      co_return LaunchPlan{.reason = "two logs have forked, and the third has not been compared"};
+    }
     LaunchPlan plan = PlanLaunchWithoutQuorum(input_);
     if (!plan.needs_proof || runtime_.clock.GetTime() < next_proof_time_) co_return plan;
-    std::vector<etcd::LogTail> tails = {own_tail_};
-    if (!plan.needs_own_proof && runtime_.clock.GetTime() < peer_tail_expiry_time_) {
-      tails.push_back(peer_tail_);
-    }
+    const std::vector<etcd::LogTail> own_tails = {own_tail_};
+    std::vector<etcd::LogTail> tails = own_tails;
+    if (!plan.needs_own_proof && GetPeerTail() != nullptr) tails.push_back(peer_tail_);
     proof_status_ = co_await verifier_.VerifyAnyTail(std::move(tails));
+    // This log would win the election, so the proof of a conflicting one does not cover it.
+    if (may_be_forked && proof_status_.ok()) {
+      proof_status_ = co_await verifier_.VerifyAnyTail(own_tails);
+      if (absl::IsDataLoss(proof_status_)) co_return MakeArchivePlan();
+    }
     next_proof_time_ = runtime_.clock.GetTime() + kProofInterval;
     if (!proof_status_.ok()) co_return plan;
     LogInfo("every node confirms that the log lacks nothing acknowledged");
@@ -317,7 +338,13 @@ Status LaunchAndSupervise(const EtcdConfig& config, LogWriter& log_writer) {
   return absl::IsAborted(status) && stop_request.IsReady() ? OkStatus() : status;
 }
 
-Status ResolveAddresses(EtcdConfig& config) {
+}  // namespace
+
+Status ResolveEtcdConfig(EtcdConfig& config) {
+  if (config.name.find_first_of(",=&;%+") != std::string::npos) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "--name must not contain any of ,=&;%+, got '{}'", config.name);
+  }
   ASSIGN_OR_RETURN(config.client_advertised_address,
                    ResolveAdvertisedAddress("--listen", config.client_listen_address, "--advertise",
                                             config.client_advertised_address));
@@ -338,14 +365,7 @@ Status ResolveAddresses(EtcdConfig& config) {
                    kEtcdVoterCount, config.peer_advertised_address, fmt::join(addresses, ","));
 }
 
-}  // namespace
-
 Status RunEtcdLauncher(EtcdConfig config) {
-  if (config.name.find_first_of(",=&;%+") != std::string::npos) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "--name must not contain any of ,=&;%+, got '{}'", config.name);
-  }
-  RETURN_IF_ERROR(ResolveAddresses(config));
   ASSIGN_OR_RETURN(config.etcd_path, FindEtcd());
   ASSIGN_OR_RETURN(LogWriter* const log_writer, PrepareProcess(config.name, {}));
   while (true) {

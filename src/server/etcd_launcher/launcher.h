@@ -7,8 +7,11 @@
 
 namespace waybill {
 
+// As ResolveNodeConfig.
+Status ResolveEtcdConfig(EtcdConfig& config);
+
 // Waits until the member can start safely, and then runs etcd until that exits. While it waits, it
-// tells the other launchers about its log, at its peer address.
+// tells the other launchers about its log, at its peer address. config has been resolved.
 Status RunEtcdLauncher(EtcdConfig config);
 
 }  // namespace waybill

@@ -12,6 +12,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/bytes.h"
+#include "common/hash.h"
 #include "process/system.h"
 #include "server/etcd_launcher/etcd_version.h"
 #include "server/etcd_launcher/log_tail.h"
@@ -273,9 +274,18 @@ Status ReadSummary(const std::string& path, etcd::DirectorySummary& summary, etc
   summary.set_member_id(contents.metadata.member_id());
   summary.set_last_term(has_later_entry ? contents.last_term : snapshot.term());
   summary.set_last_index(has_later_entry ? contents.last_index : snapshot.index());
-  if (tail != nullptr && contents.last_index >= snapshot.index()) {
+  summary.set_commit_index(contents.commit_index);
+  if (tail == nullptr) return OkStatus();
+  if (contents.last_index >= snapshot.index()) {
     *tail = ReplayAppends(contents.last_entries, contents.commit_index);
   }
+  for (const etcd::RaftEntry& entry : contents.last_entries) {
+    if (entry.index() <= snapshot.index()) continue;
+    const uint64_t checksum = ComputeChecksum(entry.data()) ^ entry.term();
+    tail->add_entry_checksums(checksum);
+    if (entry.index() == contents.commit_index) summary.set_commit_checksum(checksum);
+  }
+  *tail->mutable_directory() = summary;
   return OkStatus();
 }
 

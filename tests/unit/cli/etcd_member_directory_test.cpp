@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "process/system.h"
+#include "server/etcd_launcher/launch_plan.h"
 #include "server/etcd_launcher/member_directory.h"
 #include "support/temporary_directory.h"
 
@@ -118,6 +119,38 @@ TEST_F(MemberDirectoryTest, LaterEntryReplacesTheTail) {
   const DirectorySummary summary = ReadSummary(log_);
   EXPECT_EQ(std::pair(summary.last_term(), summary.last_index()), std::pair(2UL, 3UL));
   EXPECT_EQ(summary.members_size(), 1);
+}
+
+TEST_F(MemberDirectoryTest, OnlyAMoreAdvancedLogWithoutAPeersCommitConflicts) {
+  AppendChange(2, MembershipChange::ADD_VOTER, 2, R"({"peerURLs":["http://b:1"]})");
+  // Each character of entries is the data of one entry.
+  const auto read_branch = [&](uint64_t term, std::string_view entries, uint64_t commit_index) {
+    for (size_t offset = 0; offset < entries.size(); ++offset) {
+      AppendEntry(offset + 1 < entries.size() ? 1 : term, 3 + offset, {entries[offset]});
+    }
+    AppendCommit(commit_index);
+    WriteFile("wal/1.wal", log_);
+    etcd::LogTail tail;
+    EXPECT_TRUE(ReadMemberDirectory(path_, &tail).ok());
+    return tail;
+  };
+  DirectorySummary peer = read_branch(2, "abcd", 4).directory();
+  peer.set_member_id(2);
+  const auto has_conflict = [&](const etcd::LogTail& tail) {
+    LaunchInput input{.peer_url = "http://a:1"};
+    input.peers["http://a:1"].directory = tail.directory();
+    input.peers["http://b:1"].directory = peer;
+    const ForkEvidence evidence = CompareLogs(input, tail, nullptr);
+    EXPECT_EQ(evidence.conflicting_count + evidence.compatible_count, 1);
+    return evidence.conflicting_count == 1;
+  };
+  EXPECT_FALSE(has_conflict(read_branch(1, "a", 2)));    // It lags.
+  EXPECT_FALSE(has_conflict(read_branch(3, "abx", 2)));  // It replaces an uncommitted entry.
+  EXPECT_TRUE(has_conflict(read_branch(3, "x", 2)));
+  EXPECT_TRUE(has_conflict(read_branch(3, "axcde", 2)));
+  peer.clear_commit_index();  // An earlier release.
+  peer.clear_commit_checksum();
+  EXPECT_FALSE(has_conflict(read_branch(3, "x", 2)));
 }
 
 TEST_F(MemberDirectoryTest, ChecksumContinuesInTheNextFile) {
