@@ -25,3 +25,11 @@ The first option is the only one that ends a connection at the expiry, and was c
 sockets in the runtime, and turns a stopped member's refused connection into an accepted one, on which the failover timings rest. A coordinator's
 certificate would still keep its connection to the peer port. And an expiry bounds no misuse: until then, the same certificate can add an
 API key or an etcd member that outlasts it.
+
+**No fix exists without that proxy, or a patched etcd.** Whoever ends the connection must know its certificate's expiry. Only the two ends
+of the TLS session do, because TLS 1.3 encrypts the client's certificate, and the client is not trusted. So etcd must act, or be told when:
+
+- The flags of 3.4.23 have no maximum connection age. Its keepalive closes only a silent peer, and a CRL is read in the handshake.
+- Its authentication checks each request, but takes only the common name from the handshake's chain (`AuthInfoFromTLS`), never the
+  dates. A user for each certificate would need a registry of issued certificates, and shut out the coordinators of earlier releases.
+- It neither logs nor exports the certificates of accepted connections, so the launcher cannot restart it at their expiry.

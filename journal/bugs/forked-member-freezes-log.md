@@ -20,3 +20,8 @@ majority is asked only after a failed guard. A guard that holds in the forked st
 coordinator has then applied a forked record, as above.
 
 **Test.** `test_commit_through_a_forked_member_does_not_freeze_the_log`.
+
+**A reader's check** was considered, and not built. A forked record was committed, so the coordinator beside the member has usually
+applied it before the pause or the partition, when no check could object. The member's head stops at the last forked record, because
+every later guard fails there, so a reader that has passed that index gets nothing from it. Only a reader within those few records would
+gain, and it would need a second member's answer to every read.

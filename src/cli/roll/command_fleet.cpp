@@ -132,8 +132,8 @@ class CommandFleet final : public Fleet {
 StatusOr<std::unique_ptr<Fleet>> CreateCommandFleet(std::string command, FleetAccess access) {
   if (command.find("{name}") == std::string::npos) {
     return absl::InvalidArgumentError(
-        "--exec lacks {name}, so it cannot restart one process; for example: 'ssh {name} sudo "
-        "systemctl restart waybill-{role}'");
+        "--exec lacks {name}, so it cannot restart one process; for example: 'ssh -tt {name} "
+        "sudo systemctl restart waybill-{role}'");
   }
   return std::make_unique<CommandFleet>(std::move(command), std::move(access));
 }
