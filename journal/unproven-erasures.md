@@ -31,17 +31,50 @@ The options that were not chosen were rejected by reasoning, and not built.
   must not wait for a missing part of their shipment's events.
 - **It must ignore pending parts,** because their own reinsertion would wait for them.
 
+## The rule
+
+An erasure outside the log is stored unless there is proof that it never committed. There are two proofs.
+
+1. A replica of a confirmed shard has decided its part, and no accepted loss can have had it.
+2. The shard stores an event that it covers, that was written after it, and not by the commit chain that it was part of.
+
+Testers broke the first version four times, always because one clause was missing, or because the proof arrived too late.
+
+| history | what decides it |
+|---|---|
+| Refused, and later events are in the manifest | Proof 2. |
+| Refused, and the log lost the later events too | Proof 2, because `recover` inserts the events of all pending parts on all replicas first. |
+| Acknowledged, and a 4.0 writer or a relay committed a covered event with or behind it | No proof: the sender raises the erasure's order version above the covered events of its own part, and of the same process's later undecided entries. |
+| Refused, and the writer runs 4.0 | The sender evaluates both proofs on its own replica first. |
+| Refused after a loss of erasures | Proof 1: its commit version exceeds the loss's `erasure_version`. |
+
+For the third row these were rejected, by reasoning:
+
+- **Oldest first, or erasures first.** It orders one replica only, and makes the second row fail. Raising the version needs no order: the holders of
+  the event and of the erasure intersect, and one sender that stores the erasure is enough.
+- **Marking the parts of 4.1, and storing all others.** It needs a spare bit in a frozen format, and gives up on refused erasures from before the upgrade.
+
+For the last row the first idea was the loss's `insert_versions.last`. That is a log index, which commit versions can exceed, so it would have dropped
+an acknowledged erasure after a restore.
+
+The stages of a recovery are events of pending parts, their erasures, and all other parts. Heartbeats can express only two turns, and a third
+would have to pass through coordinators of 4.0. But any two holders include the first or the last replica, so the last one inserts erasures at the end of
+its first turn, and the others at the start of their second. Nodes without a replica wait until the shard serves. The simulator found that case in
+2 of 1,500 seeds, once it required a recovery to keep the stamps of acknowledged events.
+
 ## Limits
 
 - A refused erasure that no replica has decided, and that covers no later event, still takes effect late, as any request without an answer may. It then
   removes only events that were first written before it.
-- If a failed attempt and an acknowledged write of one shipment, one of them an erasure, are both missing from the log, the first to be inserted again wins.
-  I took the two histories for indistinguishable, but a tester showed that `recover` often knows the holders. It now [defers](bugs/recover-prefers-refused-erasure.md)
-  an erasure that had too few. The race remains beside an absent or full replica, for an attempt with two holders, for a failed event that was built after an
-  acknowledged erasure, and in the confirmation of a shard, which surveys no holders.
+- Two writers can each replicate a part on one head, an erasure and then a covered event, before either commits. If the log loses the commit before a journal has
+  it, both outcomes leave the same disks, and no answer is right for both. The event wins: the second writer had synced with the log, so that outcome
+  is far more likely, and an erasure can be repeated.
+- The confirmation of a shard has no stages, because it must not wait for a particular replica. If etcd is rolled back to before the later event, and a
+  power loss erases every position that shows it, the first part to be inserted again wins.
 - An event that a restore or a mirror inserts keeps its source's order version, so it counts as written at that time.
-- A relay can combine an erasure and a covered event in one request, and so in one part. A reinsertion sends the erasures of each 256 KiB first.
-- A writer of release 4.0 ignores the evidence.
+- A version is not raised if the only holder of both parts is absent or full.
+- Beside a 4.0 writer, an event can commit between the sender's check and the erasure. A sender without a usable replica withholds a decided erasure,
+  and sends an undecided one. A 4.0 sender has no rule.
 
 ## Lost erasures
 

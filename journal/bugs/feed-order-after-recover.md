@@ -8,5 +8,5 @@
 - **Test:** `test_feed_after_recover.py`. The simulator requires a kept version to be that of an earlier insert of the event.
 - **Cost:** 8 bytes or so for each row of such a write. An erasure still gets a new version, because parts skip the erasures up to a version; it commutes with events. A writer of 4.0.0 ignores the field.
 - **The same in `accept-loss`:** Salvaged events followed newer ones. They now keep their versions while they lie within a pending part, and the resolution ends the shard's cursors once more. A coordinator of 4.0.0 would not, so beside one they get new versions.
-- **Open too:** If the journals tie, a dead writer restores first, and an event gets the position and the tie order of its refused attempt (`test_recover_gives_an_event_the_order_of_its_acknowledged_attempt`). Restoring the insert parts that are not pending in the second turn should fix that; it has not been tried.
+- **A refused attempt came first:** If the journals tied, a dead writer restored first, and an event got the position and the tie order of its refused attempt. The insert parts that are not pending now wait for the second turn, and the entries of a former replica until the shard serves. `test_recover_gives_an_event_the_order_of_its_acknowledged_attempt` and the simulator's `commit order` check show it.
 - **Open:** An event that `quarantine restore`, a late node or a returning copy of a pending part inserts into a serving shard is a new change. With its old version, an open cursor would miss it. `test_feed_keeps_the_order_of_a_part_that_returns_after_recover` expects to fail.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "event/erasure.h"
 #include "manifest/record_builder.h"
 
 namespace waybill {
@@ -17,6 +18,23 @@ void AddLoss(const ManifestEntry& entry, std::vector<ManifestEntry>& losses) {
   last.visible_range.Include(entry.visible_range);
   last.insert_versions.Include(entry.insert_versions);
   last.level = std::max(last.level, entry.level);
+}
+
+ManifestEntry MakeLoss(const Manifest& manifest, ManifestEntry entry) {
+  if (entry.erasure_version == 0 && entry.part.time_range.Contains(kErasureTime)) {
+    entry.erasure_version = std::max(manifest.GetHeadCommitVersion(), manifest.GetVersion());
+  }
+  return entry;
+}
+
+// Commit versions can exceed the log index, so insert_versions alone is no bound. A merge has
+// applied the erasures of its own inputs. Release 4.0 sets no bound for an insert part, and AddLoss
+// raises none.
+uint64_t GetMaxLostErasureVersion(std::span<const ManifestEntry> losses,
+                                  const ManifestEntry& loss) {
+  const bool may_be_widened = losses.size() == kMaxLossCount && &loss == &losses.back();
+  if (loss.erasure_version == 0 || may_be_widened) return UINT64_MAX;
+  return std::max(loss.erasure_version, loss.insert_versions.last);
 }
 
 bool MayHoldLostRows(const Manifest& manifest, const ManifestEntry& entry) {
@@ -64,7 +82,7 @@ Decision<std::vector<PartId>> RecordBuilder::AddAcceptedLoss(
     if (entry == nullptr || std::ranges::count(removed_ids, entry->part.id) > 0) continue;
     removed_ids.push_back(entry->part.id);
     removal.inputs.push_back(*entry);
-    AddLoss(*entry, losses);
+    AddLoss(MakeLoss(manifest, *entry), losses);
   }
   if (removed_ids.empty()) return removed_ids;
   AddEffects(shard_id, manifest, removal);

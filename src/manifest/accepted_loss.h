@@ -27,6 +27,10 @@ inline constexpr std::string_view kMissingRowsDetail =
 
 // Once losses has kMaxLossCount elements, the last one is widened to cover entry.
 void AddLoss(const ManifestEntry& entry, std::vector<ManifestEntry>& losses);
+// Returns entry of manifest as an element of its losses.
+ManifestEntry MakeLoss(const Manifest& manifest, ManifestEntry entry);
+// No erasure in loss, an element of losses, had a higher commit version.
+uint64_t GetMaxLostErasureVersion(std::span<const ManifestEntry> losses, const ManifestEntry& loss);
 
 // Whether entry is a lost or pending part of manifest, or may have been merged into a lost one.
 bool MayHoldLostRows(const Manifest& manifest, const ManifestEntry& entry);

@@ -48,7 +48,9 @@ Decision<size_t> RecordBuilder::AddResolvedParts(const proto::ResolvePartsReques
   for (const PartId id : ids) {
     ToProto(id, edit.add_resolved_parts());
     const ManifestEntry& entry = manifest.GetPendingParts().at(id);
-    if (request.is_loss() && !MayHoldLostRows(manifest.GetLosses(), entry)) AddLoss(entry, losses);
+    if (request.is_loss() && !MayHoldLostRows(manifest.GetLosses(), entry)) {
+      AddLoss(MakeLoss(manifest, entry), losses);
+    }
   }
   if (losses != manifest.GetLosses()) {
     for (const ManifestEntry& loss : losses) ToProto(loss, edit.add_losses());

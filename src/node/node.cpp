@@ -24,6 +24,7 @@
 #include "recovery/survey_service.h"
 #include "repair/erasure_purge.h"
 #include "repair/repair_service.h"
+#include "repair/unproven_erasures.h"
 #include "replica/change_service.h"
 #include "replica/expiry_cleanup.h"
 #include "replica/replica_set.h"
@@ -412,14 +413,15 @@ class Node::Implementation {
   // A feed cursor would miss a row that appears below its commit version. None of this epoch can
   // exist before restoring_shard has reported its restore.
   RowWriter MakeRestoreWriter(const ShardState* restoring_shard = nullptr) {
-    return [this, restoring_shard](ReinsertedRows rows) {
+    auto write_rows = [this, restoring_shard](ReinsertedRows rows) {
       if (restoring_shard == nullptr || restoring_shard->HasRestoredQuarantine()) {
-        rows.commit_versions.clear();
+        rows.DropEventCommitVersions();
       }
       return restore_writer_.WriteRows(std::move(rows.bytes), std::move(rows.order_versions),
                                        /*request_digest=*/{}, TimePoint::max(),
                                        rows.erasure_evidence, std::move(rows.commit_versions));
     };
+    return AddErasureChecks(*context_, replicas_, std::move(write_rows));
   }
 
   // Returns a topology in which this run is the registered one.

@@ -5,6 +5,7 @@
 
 #include "common/log.h"
 #include "event/erasure.h"
+#include "manifest/pending_parts.h"
 #include "part/row_order.h"
 #include "recovery/copy_scanner.h"
 #include "recovery/hash_range_set.h"
@@ -22,6 +23,14 @@ constexpr Duration kReadinessPollInterval = 50ms;
 // For the retries that no recovery waits for.
 constexpr Backoff kBackgroundBackoff(kRetryDelay, 10min);
 constexpr double kBackgroundJitter = 0.25;
+
+// The first copy of a row gives it its order, and an erasure is omitted for a later event. So all
+// replicas of a shard finish one stage before any begins the next. Each includes the earlier ones.
+enum class Stage : uint8_t {
+  kEvents,    // Of the parts that may have committed.
+  kErasures,  // Of the same parts.
+  kAllRows,
+};
 
 class QuarantineRestore {
  public:
@@ -75,14 +84,16 @@ class QuarantineRestore {
                                reinserted_parts_);
   }
 
-  // While it is set, RestoreAllEntries leaves out the entries of failed commits.
-  void SetDeferral(bool should_defer) { should_defer_ = should_defer; }
+  // RestoreAllEntries leaves out the rows of later stages.
+  void SetStage(Stage stage) { stage_ = stage; }
   bool HasDeferredEntries() const { return has_deferred_entries_; }
+  bool HasDeferredErasures() const { return !erasure_ids_.empty() || has_unmoved_erasures_; }
   uint64_t GetInsertedCount() const { return inserted_count_; }
   size_t GetRestoredEntryCount() const { return restored_ids_.size(); }
 
  private:
   Task<Status> ListEntries() {
+    has_deferred_entries_ = false;
     if (context_.has_unassigned_parts) {
       co_return absl::UnavailableError("an unlisted part could not be read yet");
     }
@@ -102,15 +113,19 @@ class QuarantineRestore {
     // failed attempts wait for a later listing, so that the copy which committed comes first.
     std::ranges::stable_sort(entries_, {}, [](const auto& entry) { return entry.record.time_us; });
     ReportEntryCount();
-    const auto is_uncommitted = [this](const QuarantineEntry& entry) {
-      return entry.record.cause.reason == QuarantineReason::kUncommitted ||
-             deferred_ids_.contains(entry.id);
+    const auto is_uncommitted = [](const QuarantineEntry& entry) {
+      return entry.record.cause.reason == QuarantineReason::kUncommitted;
     };
     const auto is_untried = [&](const QuarantineEntry& entry) {
       return !is_uncommitted(entry) && !failed_ids_.contains(entry.id);
     };
-    has_deferred_entries_ = should_defer_ && std::ranges::any_of(entries_, is_uncommitted);
-    if (should_defer_ || std::ranges::any_of(entries_, is_untried)) {
+    const auto is_deferred = [&](const QuarantineEntry& entry) {
+      return is_uncommitted(entry) || !MayHaveCommitted(entry.record.part_id) ||
+             (stage_ == Stage::kEvents && erasure_ids_.contains(entry.id));
+    };
+    if (stage_ != Stage::kAllRows) {
+      has_deferred_entries_ |= std::erase_if(entries_, is_deferred) > 0;
+    } else if (std::ranges::any_of(entries_, is_untried)) {
       std::erase_if(entries_, is_uncommitted);
     }
     co_return OkStatus();
@@ -131,7 +146,14 @@ class QuarantineRestore {
                                                    std::move(describe_parts));
     std::vector<PartInfo> parts;
     for (const auto& [id, part] : descriptions) {
-      if (part && part->hash_range.Overlaps(scope_.hash_range)) parts.push_back(*part);
+      if (!part || !part->hash_range.Overlaps(scope_.hash_range)) continue;
+      if (stage_ != Stage::kAllRows && !MayHaveCommitted(id)) {
+        has_deferred_entries_ = true;
+      } else if (HasErasureRows(*part) && ShouldDeferErasures(id)) {
+        has_deferred_entries_ = has_unmoved_erasures_ = true;
+      } else {
+        parts.push_back(*part);
+      }
     }
     co_return co_await ReinsertParts(context_, std::move(parts), scope_.hash_range,
                                      std::bind_front(&QuarantineRestore::WriteRows, this),
@@ -163,12 +185,16 @@ class QuarantineRestore {
     co_return result;
   }
 
-  // An insert part that is not pending has had too few holders to commit, or is stored already. Its
-  // erasures wait until every replica has inserted the later events, for which the writer omits
-  // them.
+  // An insert part that is not pending has had too few holders to commit, or is stored already.
+  // Before cluster version 4 no manifest says so.
+  bool MayHaveCommitted(PartId id) const {
+    return id == PartId{} || id.GetOrigin() == PartOrigin::kMerge ||
+           !context_.topology->HasFeature(kPendingPartsFeature) ||
+           scope_.reporting_shard->GetManifest().GetPendingParts().contains(id);
+  }
+
   bool ShouldDeferErasures(PartId id) const {
-    return should_defer_ && id.GetOrigin() != PartOrigin::kMerge &&
-           !scope_.reporting_shard->GetManifest().GetPendingParts().contains(id);
+    return stage_ == Stage::kEvents && id.GetOrigin() != PartOrigin::kMerge;
   }
 
   Task<> RestoreEntries() {
@@ -178,7 +204,7 @@ class QuarantineRestore {
       Status write_error;
       const auto is_selected = [&](RowView row) {
         if (!IsErasureRow(row) || !ShouldDeferErasures(entry.record.part_id)) return true;
-        deferred_ids_.insert(entry.id);
+        erasure_ids_.insert(entry.id);
         return false;
       };
       const StatusOr<RestoreCounts> counts = co_await RestoreQuarantineEntry(
@@ -190,7 +216,7 @@ class QuarantineRestore {
            .order = CanLowerOrder() ? &order_ : nullptr},
           [&](ReinsertedRows rows) { return WriteRowsAndKeepError(std::move(rows), write_error); });
       const Status status = counts.ok() ? counts->io_error : counts.status();
-      if (status.ok() && should_defer_ && deferred_ids_.contains(entry.id)) continue;
+      if (status.ok() && stage_ == Stage::kEvents && erasure_ids_.contains(entry.id)) continue;
       if (status.ok() && counts->description && counts->unreadable_count == 0 &&
           counts->omitted_erasure_count == 0) {
         reinserted_parts_[counts->description->info.id] = counts->description->info;
@@ -218,10 +244,11 @@ class QuarantineRestore {
   OrderRestorer order_{context_, write_rows_};
   std::vector<QuarantineEntry> entries_;
   std::set<std::string> restored_ids_;
-  std::set<std::string> failed_ids_;    // Of the entries that could not be read.
-  std::set<std::string> deferred_ids_;  // Of those whose erasures wait for the second turn.
+  std::set<std::string> failed_ids_;   // Of the entries that could not be read.
+  std::set<std::string> erasure_ids_;  // Of those with erasures for Stage::kErasures.
   ReinsertedParts reinserted_parts_;
-  bool should_defer_ = false;
+  Stage stage_ = Stage::kAllRows;
+  bool has_unmoved_erasures_ = false;
   bool has_deferred_entries_ = false;
   uint64_t inserted_count_ = 0;
   Status error_;
@@ -242,9 +269,8 @@ HashRangeSet ListUnrestoredRanges(const NodeContext& context) {
   return ranges;
 }
 
-// The first copy of a row gives it its order, and a failed attempt at a row may be on another
-// replica than the copy that committed. So the replicas restore one after the other, the most
-// recent first, and take a second turn for the entries of commits that they know to have failed.
+// A failed attempt at a row may be on another replica than the copy that committed. So the replicas
+// restore one after the other, the most recent first, and take a second turn for the later stages.
 bool IsRestoreTurn(const NodeContext& context, const ShardState& shard, bool is_second_turn) {
   const proto::Shard* const message = context.topology->FindShard(shard.GetShardId());
   if (message == nullptr || !IsRestoringReplica(*message, shard.GetReplicaId())) return true;
@@ -255,14 +281,22 @@ bool IsRestoreTurn(const NodeContext& context, const ShardState& shard, bool is_
                         : std::all_of(ids.begin(), own_id, is_deferring);
 }
 
-// Fails only if entries stay unreadable until deadline, which the first such error sets.
-Task<Status> RestoreReadableEntries(NodeContext& context, const ShardState& shard,
-                                    QuarantineRestore& restore, bool is_second_turn,
-                                    TimePoint& deadline) {
+Task<> WaitForTurn(NodeContext& context, const ShardState& shard, bool is_second_turn) {
   while (!IsRestoreTurn(context, shard, is_second_turn)) {
     co_await SleepFor(context.runtime.clock, kReadinessPollInterval);
   }
-  restore.SetDeferral(!is_second_turn);
+}
+
+bool IsLastRestoringReplica(const NodeContext& context, const ShardState& shard) {
+  const proto::Shard* const message = context.topology->FindShard(shard.GetShardId());
+  return message == nullptr || message->restoring_replica_ids().empty() ||
+         *message->restoring_replica_ids().rbegin() == shard.GetReplicaId();
+}
+
+// Fails only if entries stay unreadable until deadline, which the first such error sets.
+Task<Status> RestoreReadableEntries(NodeContext& context, const ShardState& shard,
+                                    QuarantineRestore& restore, Stage stage, TimePoint& deadline) {
+  restore.SetStage(stage);
   Status status;
   while (!(status = co_await restore.RestoreAllEntries()).ok()) {
     if (IsFileAccessError(status)) {
@@ -274,13 +308,13 @@ Task<Status> RestoreReadableEntries(NodeContext& context, const ShardState& shar
                {{"shard", shard.GetShardId()}, {"error", status}});
     co_await SleepFor(context.runtime.clock, kRetryDelay);
   }
-  restore.SetDeferral(false);
+  restore.SetStage(Stage::kAllRows);
   co_return status;
 }
 
 // Restores the entries of earlier epochs.
-Task<> RestoreRanges(NodeContext& context, const HashRangeSet& ranges,
-                     const RowWriter& write_rows) {
+Task<> RestoreServingRanges(NodeContext& context, const HashRangeSet& ranges,
+                            const RowWriter& write_rows) {
   const uint64_t epoch = GetEpoch(context.incarnation);
   for (const HashRange range : ranges.GetRanges()) {
     QuarantineRestore restore(context, {.hash_range = range, .end_epoch = epoch}, write_rows);
@@ -292,6 +326,23 @@ Task<> RestoreRanges(NodeContext& context, const HashRangeSet& ranges,
   }
 }
 
+// The same for each shard once its own replicas have finished, since an entry here may be a failed
+// attempt at one of their rows, or a failed erasure of it.
+Task<> RestoreRanges(NodeContext& context, HashRangeSet ranges, const RowWriter& write_rows) {
+  while (!ranges.GetRanges().empty()) {
+    HashRangeSet serving_ranges;
+    HashRangeSet restoring_ranges;
+    for (const proto::Shard& shard : context.topology->GetMessage().shards()) {
+      (shard.restoring_replica_ids().empty() ? serving_ranges : restoring_ranges)
+          .InsertRange(FromProto(shard.hash_range()));
+    }
+    serving_ranges = serving_ranges.Intersect(ranges);
+    ranges = ranges.Intersect(restoring_ranges);
+    co_await RestoreServingRanges(context, serving_ranges, write_rows);
+    co_await SleepFor(context.runtime.clock, kReadinessPollInterval);
+  }
+}
+
 }  // namespace
 
 Task<> RestoreShardQuarantine(NodeContext& context, ShardState& shard,
@@ -300,12 +351,21 @@ Task<> RestoreShardQuarantine(NodeContext& context, ShardState& shard,
                             {.hash_range = shard.GetHashRange(), .reporting_shard = &shard},
                             std::move(write_rows));
   TimePoint deadline = TimePoint::max();
-  Status status =
-      co_await RestoreReadableEntries(context, shard, restore, /*is_second_turn=*/false, deadline);
+  const auto restore_stage = [&](Stage stage) {
+    return RestoreReadableEntries(context, shard, restore, stage, deadline);
+  };
+  co_await WaitForTurn(context, shard, /*is_second_turn=*/false);
+  Status status = co_await restore_stage(Stage::kEvents);
+  // Two turns suffice for three stages: any two holders of an erasure include the last replica,
+  // which ends the first turn, or the first one, which begins the second.
+  if (restore.HasDeferredErasures() && IsLastRestoringReplica(context, shard)) {
+    status = co_await restore_stage(Stage::kErasures);
+  }
   if (restore.HasDeferredEntries()) {
     context.deferring_replica_ids.insert(shard.GetReplicaId());
-    status =
-        co_await RestoreReadableEntries(context, shard, restore, /*is_second_turn=*/true, deadline);
+    co_await WaitForTurn(context, shard, /*is_second_turn=*/true);
+    if (restore.HasDeferredErasures()) status = co_await restore_stage(Stage::kErasures);
+    status = co_await restore_stage(Stage::kAllRows);
   }
   for (Status error; !(error = co_await restore.ResolveParts(coordinators)).ok();) {
     LogWarning("inserting the pending parts will be retried",

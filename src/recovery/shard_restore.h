@@ -16,8 +16,8 @@ Task<> RestoreShardQuarantine(NodeContext& context, ShardState& shard,
                               CoordinatorClient& coordinators, RowWriter write_rows);
 
 // The same for a node that a recovery did not wait for, and for the shards that it has no replica
-// of. Once is_ready holds, it inserts the rows of every entry from an earlier epoch. It keeps no
-// state, so each run of the node repeats it until the entries are purged.
+// of. Once is_ready holds and a shard serves, it inserts the rows of every entry from an earlier
+// epoch. It keeps no state, so each run of the node repeats it until the entries are purged.
 Task<> RestoreEarlierEpochs(NodeContext& context, std::function<bool()> is_ready,
                             RowWriter write_rows);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "part/part_salvager.h"
+#include "part/row_order.h"
 #include "repair/forked_ties.h"
 #include "storage/decided_entries.h"
 #include "storage/quarantine_contents.h"
@@ -66,19 +67,45 @@ std::optional<proto::ErasureEvidence> GetErasureEvidence(const QuarantineEntry& 
                                : proto::ERASURE_EVIDENCE_UNDECIDED;
 }
 
-// Moves the erasures of rows to the shards' writers, which decide on each. They precede the events,
-// because release 4.0 may have put an erasure and an event that it covers into one part.
-Task<Status> WriteUnprovenErasures(Clock& clock, ReinsertedRows& rows,
+// The highest order version of the events that have been read with one hash.
+struct LatestEvent {
+  uint64_t hash = 0;
+  std::optional<uint64_t> order_version;
+};
+
+// An erasure commits with the events of its own part, so those are no proof of its failure. They
+// precede it in row order, but may be in an earlier batch.
+void RaiseAboveOwnEvents(ReinsertedRows& rows, LatestEvent& latest) {
+  auto next_version = rows.order_versions.begin();
+  for (const RowView row : SplitRows(rows.bytes)) {
+    uint64_t& version = *next_version++;
+    if (row.GetHash() != latest.hash) latest = {row.GetHash()};
+    if (IsErasureRow(row)) {
+      // The lowest versions mean that the erasure has no stamp.
+      if (latest.order_version && IsLowerOrder(kFirstClockOrder, version) &&
+          !IsLowerOrder(*latest.order_version, version)) {
+        version = *latest.order_version + 1;
+      }
+    } else if (!latest.order_version || IsLowerOrder(*latest.order_version, version)) {
+      latest.order_version = version;
+    }
+  }
+}
+
+// Moves the erasures of rows to the shards' writers, which decide on each.
+Task<Status> WriteUnprovenErasures(Clock& clock, ReinsertedRows& rows, PartId id,
                                    proto::ErasureEvidence evidence, const RestoreOptions& options,
                                    const RowWriter& write_rows, RestoreCounts& counts) {
   std::vector<ReinsertedRows> batches;
   const std::vector<uint64_t> order_versions = rows.order_versions;
+  const std::vector<uint64_t> commit_versions = rows.commit_versions;
   rows.KeepRows([&](size_t index, RowView row) {
     if (!IsErasureRow(row)) return true;
     if (batches.empty() || batches.back().GetRowCount() == kUnprovenErasuresPerBatch) {
-      batches.push_back({.erasure_evidence = evidence});
+      batches.push_back({.erasure_evidence = evidence, .part_id = id});
     }
     batches.back().AddRow(row, order_versions[index]);
+    batches.back().commit_versions.push_back(commit_versions[index]);
     return false;
   });
   for (ReinsertedRows& batch : batches) {
@@ -113,12 +140,17 @@ Task<Status> RestorePart(Runtime& runtime, const QuarantineEntry& entry,
     origin = description->cluster_id;
   }
   const PartId id = description ? description->info.id : entry.record.part_id;
+  const RowOrigin row_origin = GetRowOrigin(entry, origin, options.cluster_id);
+  const auto evidence = GetErasureEvidence(entry, id, row_origin, options);
+  const bool is_unproven = evidence && *evidence != proto::ERASURE_EVIDENCE_CERTAIN;
+  LatestEvent latest_event;
   std::shared_ptr<const ErasureSet> erasures;  // Of another cluster.
   while (true) {
     CO_ASSIGN_OR_RETURN(ReinsertedRows rows,
                         co_await RunOnWorker(runtime.workers, Lane::kBackground,
                                              [salvager] { return ReadRows(*salvager); }));
     if (rows.bytes.empty()) break;
+    if (is_unproven) RaiseAboveOwnEvents(rows, latest_event);
     if (options.is_selected) {
       rows.KeepRows([&](size_t, RowView row) { return options.is_selected(row); });
       if (rows.bytes.empty()) continue;
@@ -128,12 +160,11 @@ Task<Status> RestorePart(Runtime& runtime, const QuarantineEntry& entry,
       CO_RETURN_IF_ERROR(CheckOrigin(entry, origin, options.cluster_id));
     }
     rows.KeepRows([&](size_t, RowView row) { return options.hash_range.Contains(row.GetHash()); });
-    const RowOrigin row_origin = GetRowOrigin(entry, origin, options.cluster_id);
-    if (const auto evidence = GetErasureEvidence(entry, id, row_origin, options); !evidence) {
+    if (!evidence) {
       counts.omitted_erasure_count +=
           rows.KeepRows([](size_t, RowView row) { return !IsErasureRow(row); });
-    } else if (*evidence != proto::ERASURE_EVIDENCE_CERTAIN) {
-      CO_RETURN_IF_ERROR(co_await WriteUnprovenErasures(runtime.clock, rows, *evidence, options,
+    } else if (is_unproven) {
+      CO_RETURN_IF_ERROR(co_await WriteUnprovenErasures(runtime.clock, rows, id, *evidence, options,
                                                         write_rows, counts));
     }
     if (options.foreign_erasures && origin && row_origin == RowOrigin::kOtherCluster) {

@@ -19,6 +19,7 @@ struct ReinsertedRows {
   std::vector<uint64_t> order_versions;  // Each row keeps its order among equal times.
   proto::ErasureEvidence erasure_evidence = proto::ERASURE_EVIDENCE_CERTAIN;
   std::vector<uint64_t> commit_versions;  // Empty unless the rows were read from a part.
+  PartId part_id;                         // Of that part, unless erasure_evidence is certain.
 
   size_t GetRowCount() const { return order_versions.size(); }
 
@@ -27,9 +28,15 @@ struct ReinsertedRows {
     order_versions.push_back(order_version);
   }
 
+  // Unproven erasures need theirs for their condition, and are stored with new ones anyway.
+  void DropEventCommitVersions() {
+    if (erasure_evidence == proto::ERASURE_EVIDENCE_CERTAIN) commit_versions.clear();
+  }
+
   // Returns the number of rows that it has removed.
   size_t KeepRows(absl::FunctionRef<bool(size_t index, RowView row)> should_keep) {
-    const ReinsertedRows all_rows = std::exchange(*this, {.erasure_evidence = erasure_evidence});
+    const ReinsertedRows all_rows =
+        std::exchange(*this, {.erasure_evidence = erasure_evidence, .part_id = part_id});
     const std::vector<RowView> rows = SplitRows(all_rows.bytes);
     for (size_t index = 0; index < rows.size(); ++index) {
       if (!should_keep(index, rows[index])) continue;

@@ -10,6 +10,7 @@
 #include "repair/purge_guard.h"
 #include "repair/row_search.h"
 #include "repair/stored_order.h"
+#include "repair/unproven_erasures.h"
 
 namespace waybill {
 namespace {
@@ -315,12 +316,13 @@ OrderRestorer RepairService::MakeOrderRestorer(SalvageJob& job) {
 }
 
 RowWriter RepairService::MakeRowWriter(bool should_keep_commit_versions) {
-  return [this, should_keep_commit_versions](ReinsertedRows rows) {
-    if (!should_keep_commit_versions) rows.commit_versions.clear();
+  auto write_rows = [this, should_keep_commit_versions](ReinsertedRows rows) {
+    if (!should_keep_commit_versions) rows.DropEventCommitVersions();
     return router_.WriteRows(std::move(rows.bytes), std::move(rows.order_versions),
                              /*request_digest=*/{}, TimePoint::max(), rows.erasure_evidence,
                              std::move(rows.commit_versions));
   };
+  return AddErasureChecks(*context_, replicas_, std::move(write_rows));
 }
 
 Task<Status> RepairService::SalvageLoss(SalvageJob& job) {

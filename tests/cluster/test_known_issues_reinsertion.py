@@ -2,11 +2,9 @@
 
 import json
 import os
-import signal
 
 from harness import disk_faults
-from harness.etcd import erase_etcd
-from harness.events import make_batch, make_event
+from harness.events import make_event
 from harness.health import get_problems
 from harness.interrupted_recovery import interrupt_recovery
 from harness.known_issues import expect_known_issue, mark_known_issue
@@ -37,31 +35,3 @@ def test_feed_keeps_the_order_of_a_part_that_returns_after_recover(new_cluster, 
     statuses = [event.get("status") for event in events if event["shipment_id"] == shipment_id]
     with expect_known_issue():
         assert statuses[-1] == "last"
-
-
-@mark_known_issue("a part with one holder can be restored before the parts that have committed")
-def test_recover_gives_an_event_the_order_of_its_acknowledged_attempt(new_cluster):
-    cluster = new_cluster
-    cluster.bring_up("--shards", 1)
-    events = [make_event("S1", 0, event_id=str(index)) for index in range(3)]
-    cluster.get_api().save_events(make_batch(1))
-    cluster.wait_until_healthy()
-    writer_name = cluster.get_status()["shards"][0]["writer"]
-    other_names = sorted({*NODE_NAMES} - {writer_name})
-    with cluster.pause_processes(*other_names):
-        cluster.get_api(writer_name).post_events(events[2:]).parse_error(503)
-        cluster.kill_processes(*NODE_NAMES)
-    cluster.start_processes(*other_names)
-    api, pids = cluster.get_api(other_names[0]), cluster.get_pids()
-    for event in events:
-        api.save_events([event])
-    for pid in pids.values():  # Before the holders journal the commits.
-        os.kill(pid, signal.SIGSTOP)
-    cluster.kill_processes(*pids)
-    erase_etcd(cluster)
-    cluster.start_processes(*pids, writer_name)
-    cluster.run_command("recover")
-    cluster.wait_until_healthy()
-    timeline = api.get_timeline("S1")["events"]
-    with expect_known_issue():
-        assert timeline == events

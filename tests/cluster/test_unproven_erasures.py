@@ -18,6 +18,12 @@ from test_erasure_evidence import quarantine_refused_erasure
 
 TO_TIME = "2026-04-01T00:00:00Z"
 EVENTS = [make_event("S1", index) for index in range(10)]
+ERASE_REQUEST = (
+    "POST",
+    "/v1/shipments/erase",
+    json.dumps({"shipment_ids": ["S1"], "to": TO_TIME}),
+    {"Content-Type": "application/json"},
+)
 
 
 @pytest.fixture
@@ -26,18 +32,32 @@ def cluster(new_cluster):
     return new_cluster
 
 
+def get_writer_name(cluster):
+    return cluster.get_status()["shards"][0]["writer"]
+
+
+def signal_processes(pids, signal_number):
+    """Unlike Cluster.send_signal, add no latency for a lookup of the pids."""
+    for pid in pids:
+        os.kill(pid, signal_number)
+
+
+def crash_processes(cluster, pids):
+    """Kill them before a merge takes the last insert parts, or a journal has their commits."""
+    signal_processes(pids.values(), signal.SIGSTOP)
+    cluster.kill_processes(*pids)
+
+
 def write_around_refused_erasure(cluster, writer_signal, should_crash=False):
     """Return the former writer, which has got writer_signal, and the other nodes.
 
     With should_crash, every process is killed before the last commit reaches a journal.
     """
     cluster.get_api().save_events(EVENTS[:5])
-    writer_name = cluster.get_status()["shards"][0]["writer"]
+    writer_name = get_writer_name(cluster)
     other_names = sorted({*NODE_NAMES} - {writer_name})
-    body = json.dumps({"shipment_ids": ["S1"], "to": TO_TIME})
-    request = "POST", "/v1/shipments/erase", body, {"Content-Type": "application/json"}
     with cluster.pause_processes(*other_names):
-        cluster.get_api(writer_name).send_request(*request).parse_error(503)
+        cluster.get_api(writer_name).send_request(*ERASE_REQUEST).parse_error(503)
         if writer_signal == signal.SIGKILL:
             cluster.kill_processes(*NODE_NAMES)
         else:
@@ -47,10 +67,15 @@ def write_around_refused_erasure(cluster, writer_signal, should_crash=False):
     api, pids = cluster.get_api(other_names[0]), cluster.get_pids()
     api.save_events(EVENTS[5:])
     if should_crash:
-        for pid in pids.values():
-            os.kill(pid, signal.SIGSTOP)
-        cluster.kill_processes(*pids)
+        crash_processes(cluster, pids)
     return writer_name, other_names
+
+
+def recover_from_crash(cluster, absent_names=()):
+    erase_etcd(cluster)
+    names = cluster.list_processes().keys() - cluster.get_pids().keys()
+    cluster.start_processes(*names - {*absent_names})
+    cluster.run_command("recover", *["--allow-absent"] * bool(absent_names))
 
 
 def test_restart_of_the_cluster_commits_no_refused_erasure(cluster):
@@ -62,12 +87,30 @@ def test_restart_of_the_cluster_commits_no_refused_erasure(cluster):
     assert api.get_timeline("S1")["events"] == EVENTS
 
 
-def test_recover_inserts_acknowledged_events_before_a_refused_erasure(cluster):
-    write_around_refused_erasure(cluster, signal.SIGKILL, should_crash=True)
-    erase_etcd(cluster)
-    cluster.start_processes(*cluster.list_processes().keys() - cluster.get_pids().keys())
-    cluster.run_command("recover")
-    assert cluster.get_api().get_timeline("S1")["events"] == EVENTS
+@pytest.mark.parametrize("absent_count", [0, 1])
+def test_recover_inserts_acknowledged_events_before_a_refused_erasure(cluster, absent_count):
+    _, other_names = write_around_refused_erasure(cluster, signal.SIGKILL, should_crash=True)
+    recover_from_crash(cluster, other_names[1 : 1 + absent_count])
+    assert cluster.get_api(other_names[0]).get_timeline("S1")["events"] == EVENTS
+
+
+def test_recover_gives_an_event_the_order_of_its_acknowledged_attempt(cluster):
+    events = [make_event("S1", 0, event_id=str(index)) for index in range(3)]
+    cluster.get_api().save_events(make_batch(1))
+    cluster.wait_until_healthy()
+    writer_name = get_writer_name(cluster)
+    other_names = sorted({*NODE_NAMES} - {writer_name})
+    with cluster.pause_processes(*other_names):
+        cluster.get_api(writer_name).post_events(events[2:]).parse_error(503)
+        cluster.kill_processes(*NODE_NAMES)
+    cluster.start_processes(*other_names)
+    api, pids = cluster.get_api(other_names[0]), cluster.get_pids()
+    for event in events:
+        api.save_events([event])
+    crash_processes(cluster, pids)
+    recover_from_crash(cluster)
+    cluster.wait_until_healthy()
+    assert api.get_timeline("S1")["events"] == events
 
 
 @pytest.mark.soak
@@ -132,6 +175,22 @@ def test_accept_loss_salvages_an_erasure_from_its_refused_attempt(cluster, is_in
         interrupt_accept_loss_by_recover(cluster, part_id)
     cluster.run_command("accept-loss", "--shard=1", "--yes")
     assert api.save_events(EVENTS).get("erased") == len(EVENTS)
+
+
+def test_accepted_loss_revives_no_later_refused_erasure(cluster):
+    api = cluster.get_api()
+    erase_shipments(api, ["OTHER"], to=TO_TIME)
+    merge_insert_parts(cluster, lambda: make_batch(2))
+    lose_the_erasure(cluster)
+    cluster.run_command("accept-loss", "--shard=1", "--yes")
+    cluster.wait_until_healthy()
+    api.save_events(EVENTS)
+    quarantine_refused_erasure(cluster, "S1")
+    api.save_events(EVENTS)
+    assert api.get_timeline("S1")["events"] == EVENTS
+    erase_etcd(cluster)
+    cluster.run_command("recover")
+    assert api.get_timeline("S1")["events"] == EVENTS
 
 
 @pytest.mark.soak

@@ -3,19 +3,12 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "manifest/accepted_loss.h"
 #include "manifest/pending_parts.h"
 #include "part/row_order.h"
 
 namespace waybill {
 namespace {
-
-bool CoversEvent(const Erasure& erasure, RowView event) {
-  if (IsErasureRow(event) || !erasure.time_range.Contains(event.GetTime()) ||
-      event.GetShipmentId() != erasure.shipment_id) {
-    return false;
-  }
-  return erasure.kind == Erasure::Kind::kErase || event.ComputeTieBreaker() == erasure.event_digest;
-}
 
 struct Candidate {
   uint32_t row_index = 0;
@@ -31,9 +24,12 @@ struct ErasureCheck {
   int64_t cutoff_us = kNoCutoff;
 };
 
-bool IsWithinLoss(const Manifest& manifest, RowView row) {
-  return std::ranges::any_of(manifest.GetLosses(), [row](const ManifestEntry& loss) {
-    return loss.visible_range.Contains(row.GetHash()) && HasErasureRows(loss.part);
+bool MayBeLost(const Manifest& manifest, const RowBatch& batch, RowView row) {
+  const std::vector<ManifestEntry>& losses = manifest.GetLosses();
+  const uint64_t commit_version = batch.FindCommitVersion(row).value_or(0);
+  return std::ranges::any_of(losses, [&](const ManifestEntry& loss) {
+    return loss.visible_range.Contains(row.GetHash()) && HasErasureRows(loss.part) &&
+           commit_version <= GetMaxLostErasureVersion(losses, loss);
   });
 }
 
@@ -79,7 +75,7 @@ StatusOr<ErasureCheck> PrepareCheck(const ShardState& state, const RowBatch& bat
     if (is_from_backup) {
       check.candidates.push_back({index, std::string(row.GetBytes())});
     } else if (batch.erasure_evidence == proto::ERASURE_EVIDENCE_DECIDED &&
-               !IsWithinLoss(state.GetManifest(), row)) {
+               !MayBeLost(state.GetManifest(), batch, row)) {
       check.omitted_indexes.push_back(index);
     } else if (IsLowerOrder(kFirstClockOrder, order_version)) {
       // Release 4.0 has given a mirrored or restored erasure no order version to compare.
@@ -90,13 +86,42 @@ StatusOr<ErasureCheck> PrepareCheck(const ShardState& state, const RowBatch& bat
   return check;
 }
 
-StatusOr<std::vector<uint32_t>> FindOmittedRows(const ErasureCheck& check, ReadMode mode) {
+Status MakeReadError(const Status& cause) {
+  return MakeError(StatusCode::kUnavailable, "cannot read a part: {}", cause);
+}
+
+StatusOr<bool> ScanForCoveredEvent(RowView erasure_row, const VisiblePart& part, int64_t cutoff_us,
+                                   ReadMode mode, absl::FunctionRef<bool(RowStamp)> is_selected) {
+  const std::optional<Erasure> erasure = ParseErasureRow(erasure_row);
+  if (!erasure || !part.visible_range.Contains(erasure_row.GetHash())) return false;
+  const ShipmentScan scan{erasure->shipment_id, erasure_row.GetHash(),
+                          erasure->time_range.Intersect({cutoff_us, kLastEventTime})};
+  if (!scan.time_range.Overlaps(part.part->GetInfo().time_range)) return false;
+  bool covers_event = false;
+  RETURN_IF_ERROR(part.ScanShipment(scan, mode, [&](const StampedRow& event) {
+    covers_event |= is_selected(event.stamp) && CoversEvent(*erasure, event);
+    return !covers_event;
+  }));
+  return covers_event;
+}
+
+StatusOr<std::vector<uint32_t>> FindOmittedRows(const ErasureCheck& check, ReadMode mode,
+                                                std::pair<PartId, Status>& read_error) {
   std::vector<uint32_t> row_indexes = check.omitted_indexes;
   for (const Candidate& candidate : check.candidates) {
-    ASSIGN_OR_RETURN(const bool covers_event,
-                     CoversStoredEvent(RowView(candidate.row.data()), check.parts, check.cutoff_us,
-                                       mode, candidate.min_order_version));
-    if (covers_event) row_indexes.push_back(candidate.row_index);
+    for (const VisiblePart& part : check.parts) {
+      const StatusOr<bool> covers_event = ScanForCoveredEvent(
+          RowView(candidate.row.data()), part, check.cutoff_us, mode, [&](RowStamp stamp) {
+            return int64_t(stamp.order_version) >= candidate.min_order_version;
+          });
+      if (!covers_event.ok()) {
+        read_error = {part.part->GetInfo().id, covers_event.status()};
+        return MakeReadError(covers_event.status());
+      }
+      if (!*covers_event) continue;
+      row_indexes.push_back(candidate.row_index);
+      break;
+    }
   }
   return row_indexes;
 }
@@ -114,36 +139,38 @@ void FinishCheck(std::span<const uint32_t> row_indexes, LogIndex version, RowBat
 
 }  // namespace
 
-StatusOr<bool> CoversStoredEvent(RowView erasure_row, std::span<const VisiblePart> parts,
-                                 int64_t cutoff_us, ReadMode mode, int64_t min_order_version) {
-  const std::optional<Erasure> erasure = ParseErasureRow(erasure_row);
-  if (!erasure) return false;
-  const ShipmentScan scan{erasure->shipment_id, erasure_row.GetHash(),
-                          erasure->time_range.Intersect({cutoff_us, kLastEventTime})};
-  bool covers_event = false;
-  for (const VisiblePart& part : parts) {
-    if (covers_event || !part.visible_range.Contains(erasure_row.GetHash()) ||
-        !scan.time_range.Overlaps(part.part->GetInfo().time_range))
-      continue;
-    const Status status = part.ScanShipment(scan, mode, [&](const StampedRow& event) {
-      covers_event |=
-          int64_t(event.stamp.order_version) >= min_order_version && CoversEvent(*erasure, event);
-      return !covers_event;
-    });
-    if (!status.ok()) return MakeError(StatusCode::kUnavailable, "cannot read a part: {}", status);
+bool CoversEvent(const Erasure& erasure, RowView event) {
+  if (IsErasureRow(event) || !erasure.time_range.Contains(event.GetTime()) ||
+      event.GetShipmentId() != erasure.shipment_id) {
+    return false;
   }
-  return covers_event;
+  return erasure.kind == Erasure::Kind::kErase || event.ComputeTieBreaker() == erasure.event_digest;
 }
 
-Task<Status> DropCoveringErasures(NodeContext& context, const ShardState& state, RowBatch& batch) {
+StatusOr<bool> CoversStoredEvent(RowView erasure_row, std::span<const VisiblePart> parts,
+                                 int64_t cutoff_us, ReadMode mode) {
+  for (const VisiblePart& part : parts) {
+    const StatusOr<bool> covers_event =
+        ScanForCoveredEvent(erasure_row, part, cutoff_us, mode, [](RowStamp) { return true; });
+    if (!covers_event.ok()) return MakeReadError(covers_event.status());
+    if (*covers_event) return true;
+  }
+  return false;
+}
+
+Task<Status> DropCoveringErasures(NodeContext& context, const ShardState& state, RowBatch& batch,
+                                  std::function<void(PartId, const Status&)> on_read_error) {
   const LogIndex version = state.GetVersion();
   CO_ASSIGN_OR_RETURN(ErasureCheck check, PrepareCheck(state, batch));
   auto find_rows = [check = std::move(check)] {
-    return FindOmittedRows(check, ReadMode::kBlocking);
+    std::pair<PartId, Status> read_error;
+    auto row_indexes = FindOmittedRows(check, ReadMode::kBlocking, read_error);
+    return std::pair(std::move(row_indexes), std::move(read_error));
   };
-  CO_ASSIGN_OR_RETURN(
-      const std::vector<uint32_t> row_indexes,
-      co_await RunOnWorker(context.runtime.workers, Lane::kDuplicateCheck, std::move(find_rows)));
+  auto [result, read_error] =
+      co_await RunOnWorker(context.runtime.workers, Lane::kDuplicateCheck, std::move(find_rows));
+  if (!result.ok()) on_read_error(read_error.first, read_error.second);
+  CO_ASSIGN_OR_RETURN(const std::vector<uint32_t> row_indexes, std::move(result));
   FinishCheck(row_indexes, version, batch);
   co_return OkStatus();
 }
@@ -151,7 +178,8 @@ Task<Status> DropCoveringErasures(NodeContext& context, const ShardState& state,
 bool TryDropCoveringErasures(const ShardState& state, RowBatch& batch) {
   const StatusOr<ErasureCheck> check = PrepareCheck(state, batch);
   if (!check.ok()) return false;
-  const auto row_indexes = FindOmittedRows(*check, ReadMode::kCachedOnly);
+  std::pair<PartId, Status> read_error;
+  const auto row_indexes = FindOmittedRows(*check, ReadMode::kCachedOnly, read_error);
   if (row_indexes.ok()) FinishCheck(*row_indexes, state.GetVersion(), batch);
   return row_indexes.ok();
 }

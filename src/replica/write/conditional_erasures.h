@@ -3,9 +3,9 @@
 //
 // - One from a backup must cover no event of the restore's target.
 // - An undecided one must cover no event with a later order version. Had it committed, it would
-//   have kept that event out.
-// - A decided one must do the same, and lie within an accepted loss. Had it committed, the shard
-//   would otherwise have it.
+//   have kept that event out. Its sender raises its version above the events of its own chain.
+// - A decided one must do the same, and be no later than an accepted loss at its hash. Had it
+//   committed, the shard would otherwise have it.
 #pragma once
 
 #include "replica/state/shard_state.h"
@@ -13,15 +13,16 @@
 
 namespace waybill {
 
-// Whether the erasure in erasure_row covers an event of parts that is not below cutoff_us, nor
-// below min_order_version.
+bool CoversEvent(const Erasure& erasure, RowView event);
+
+// Whether the erasure in erasure_row covers an event of parts that is not below cutoff_us.
 StatusOr<bool> CoversStoredEvent(RowView erasure_row, std::span<const VisiblePart> parts,
-                                 int64_t cutoff_us, ReadMode mode,
-                                 int64_t min_order_version = INT64_MIN);
+                                 int64_t cutoff_us, ReadMode mode);
 
 // Removes the erasures of batch that fail their condition, given the events which were inserted
-// after its erasure_check_version, and advances that version.
-Task<Status> DropCoveringErasures(NodeContext& context, const ShardState& state, RowBatch& batch);
+// after its erasure_check_version, and advances that version. on_read_error should heal the part.
+Task<Status> DropCoveringErasures(NodeContext& context, const ShardState& state, RowBatch& batch,
+                                  std::function<void(PartId, const Status&)> on_read_error);
 // The same without a wait. Returns false, and changes nothing, if it would need one.
 bool TryDropCoveringErasures(const ShardState& state, RowBatch& batch);
 

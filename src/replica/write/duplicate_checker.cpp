@@ -78,7 +78,8 @@ Task<Status> DuplicateChecker::CheckBatch(std::shared_ptr<RowBatch> batch,
   // Most reinserted erasures are duplicates, which need no scan of their shipments.
   if (batch->erasure_check_version) {
     ticket = {};
-    CO_RETURN_IF_ERROR(co_await DropCoveringErasures(context_, state_, *batch));
+    CO_RETURN_IF_ERROR(co_await DropCoveringErasures(
+        context_, state_, *batch, std::bind_front(&Reconciler::ReportReadError, &reconciler_)));
   }
   co_return OkStatus();
 }

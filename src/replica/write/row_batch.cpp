@@ -123,8 +123,7 @@ Status RowBatch::KeepCommitVersions(std::span<const uint64_t> versions) {
 }
 
 std::optional<uint64_t> RowBatch::FindCommitVersion(RowView row) const {
-  // A part skips the erasures up to its erasure_version, so each must get a higher version.
-  if (commit_versions_.empty() || IsErasureRow(row)) return std::nullopt;
+  if (commit_versions_.empty()) return std::nullopt;
   const auto element =
       std::ranges::lower_bound(order_versions_, std::pair(row.GetBytes().data(), uint64_t{0}));
   return commit_versions_[element - order_versions_.begin()];
@@ -308,7 +307,9 @@ StatusOr<GroupPart> BuildGroupPart(const PartIdentity& identity,
   std::vector<uint64_t> commit_versions;
   if (std::ranges::any_of(batches, &RowBatch::HasCommitVersions)) {
     for (const SortKey& key : keys) {
-      const std::optional<uint64_t> version = batches[key.batch_index]->FindCommitVersion(key.row);
+      std::optional<uint64_t> version = batches[key.batch_index]->FindCommitVersion(key.row);
+      // A part skips the erasures up to its erasure_version, so each must get a higher version.
+      if (IsErasureRow(key.row)) version.reset();
       // No row may exceed the manifest's head commit version, which a failed attempt can have done.
       commit_versions.push_back(std::min(version.value_or(UINT64_MAX), group.commit_version));
     }

@@ -52,7 +52,7 @@ class RowBatch {
   // versions is as in proto::WriteRequest. Fails unless the batch has as many order versions.
   Status KeepCommitVersions(std::span<const uint64_t> versions);
   bool HasCommitVersions() const { return !commit_versions_.empty(); }
-  // Empty for a row that gets the version of its commit. row is one of GetRows().
+  // Empty without KeepCommitVersions. row is one of GetRows().
   std::optional<uint64_t> FindCommitVersion(RowView row) const;
   // Of all input rows.
   int64_t GetMinTime() const { return keys_.empty() ? TimeRange().last : keys_.front().time_us; }

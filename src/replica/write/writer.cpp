@@ -206,7 +206,8 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
                : co_await RunOnWorker(context_.runtime.workers, Lane::kCompute, std::move(parse)));
 
   if (const auto& versions = request.commit_versions();
-      !versions.empty() && MayKeepCommitVersions(*context_.topology, state_, *batch)) {
+      !versions.empty() && (request.erasure_evidence() != proto::ERASURE_EVIDENCE_CERTAIN ||
+                            MayKeepCommitVersions(*context_.topology, state_, *batch))) {
     CO_RETURN_IF_ERROR(batch->KeepCommitVersions({versions.data(), size_t(versions.size())}));
   }
   batch->erasure_evidence = request.erasure_evidence();

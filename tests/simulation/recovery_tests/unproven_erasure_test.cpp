@@ -51,7 +51,9 @@ class UnprovenErasureTest : public OperationFixture {
   proto::WriteRequest MakeReinsertion(std::string_view shipment_id,
                                       proto::ErasureEvidence evidence) {
     proto::WriteRequest request = MakeErasureRequest(shipment_id);
-    request.add_order_versions(FetchManifest().head_order_version() + 1);
+    const proto::ManifestSnapshot manifest = FetchManifest();
+    request.add_order_versions(manifest.head_order_version() + 1);
+    request.add_commit_versions(std::max(manifest.version(), manifest.head_commit_version()) + 1);
     request.set_erasure_evidence(evidence);
     return request;
   }
@@ -110,6 +112,8 @@ TEST_P(UnprovenErasureTest, DecidedErasureIsStoredOnlyAfterALossOfErasures) {
   AcceptLossOfHead();
   EXPECT_EQ(WriteRows(stored_request).inserted_count(), 1);
   EXPECT_EQ(WriteRows(omitted_request).omitted_erasure_count(), 1) << "a later event is erased";
+  const auto later_request = MakeReinsertion("later", proto::ERASURE_EVIDENCE_DECIDED);
+  EXPECT_EQ(WriteRows(later_request).omitted_erasure_count(), 1) << "it follows the loss";
 }
 
 TEST_P(UnprovenErasureTest, UndecidedErasureDoesNotPassAnEventInFlight) {

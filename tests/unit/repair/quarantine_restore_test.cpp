@@ -4,7 +4,9 @@
 
 #include <set>
 
+#include "event/erasure.h"
 #include "part/part_writer.h"
+#include "part/row_order.h"
 #include "simulation/world/world.h"
 #include "storage/file_operations.h"
 #include "storage/segment_format.h"
@@ -47,6 +49,7 @@ class QuarantineRestoreTest : public testing::Test {
         result.unsaved_indexes.push_back(index);
         result.error = absl::UnavailableError("no quorum");
       } else if (stored_rows_.emplace(rows[index].GetBytes()).second) {
+        if (IsErasureRow(rows[index])) erasure_order_version_ = batch.order_versions[index];
         ++result.inserted_count;
       } else {
         ++result.duplicate_count;
@@ -61,6 +64,7 @@ class QuarantineRestoreTest : public testing::Test {
   std::set<std::string> stored_rows_;
   size_t max_saved_count_ = SIZE_MAX;
   size_t max_batch_bytes_ = 0;
+  uint64_t erasure_order_version_ = 0;
 };
 
 TEST_F(QuarantineRestoreTest, InsertsOnlyTheRowsWithinTheHashRange) {
@@ -88,6 +92,22 @@ TEST_F(QuarantineRestoreTest, InsertsInBoundedBatchesAndIsRepeatable) {
   EXPECT_EQ(second.inserted_count, first.unreadable_count);
   EXPECT_EQ(second.duplicate_count, first.inserted_count);
   EXPECT_LT(max_batch_bytes_, 300 * kKiB);
+}
+
+// A relay can put them into one part. The writer would omit the erasure for such an event.
+TEST_F(QuarantineRestoreTest, UnprovenErasureIsLaterThanTheEventsOfItsPart) {
+  std::string bytes;
+  for (int64_t index = 0; std::cmp_less(index, kRowCount); ++index) {
+    AppendRow({.shipment_id = "S1", .time_us = kSimulatedEpochUs + index}, bytes);
+  }
+  ASSERT_GT(bytes.size(), 300 * kKiB);
+  AppendErasureRow({.shipment_id = "S1", .time_range = {.last = kSimulatedEpochUs}}, bytes);
+  std::vector<uint64_t> order_versions(kRowCount + 1, kFirstClockOrder + 1);
+  order_versions.front() += 2;
+  const PartIdentity identity{kClusterId, {1, 2}, {}, PartFormat::MakeForTesting(3), 1};
+  ASSERT_EQ(RestoreBytes(EncodePart(identity, SplitRows(bytes), order_versions)).status(),
+            OkStatus());
+  EXPECT_GT(erasure_order_version_, order_versions.front());
 }
 
 TEST_F(QuarantineRestoreTest, ResendsOnlyTheUnsavedRows) {
