@@ -94,7 +94,7 @@ function(waybill_add_scripted_mutation_test mutation file_name filter pattern)
   target_link_libraries(${executable} PRIVATE
     mutation_${mutation} waybill_simulated_cluster GTest::gmock GTest::gtest_main)
   add_test(NAME simulator_detects_${mutation}
-    COMMAND ${executable} --gtest_fail_fast --gtest_filter=${filter})
+    COMMAND ${executable} --gtest_fail_fast --gtest_filter=${filter} ${ARGN})
   set_tests_properties(simulator_detects_${mutation} PROPERTIES PASS_REGULAR_EXPRESSION ${pattern})
 endfunction()
 
@@ -117,8 +117,9 @@ waybill_add_scripted_mutation_test(no_loss_check accepted_loss_test * "a lost ev
 waybill_add_scripted_mutation_test(no_sent_mark repeated_write_count_test *Requeued*
   "may be stored is refused")
 set(pattern "a read lacks an acknowledged event")
+# In some seeds only the final check notices the loss, so a failed seed must not end the run.
 waybill_add_scripted_mutation_test(no_undecided_part_wait undecided_parts_test
-  *.OldLogAfterThePowerLossOfASite/* "${pattern}|an event is lost")
+  *.OldLogAfterThePowerLossOfASite/* ${pattern} --gtest_fail_fast=0)
 waybill_add_scripted_mutation_test(no_log_suspicion undecided_parts_test
   *.SuspectLogUnderRunningCoordinators/* ${pattern})
 foreach(mutation unconditional_erasures no_erasure_conflict)

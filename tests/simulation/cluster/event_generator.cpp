@@ -105,7 +105,9 @@ ModelEvent& EventGenerator::CreateEvent(std::string_view shipment_id, int64_t ti
     fields.presence_mask |= kExtraFieldsBit;
     fields.extra_fields = R"("attempt":2)";
   }
-  return model_.AddEvent(fields);
+  ModelEvent& event = model_.AddEvent(fields);
+  event.creation_time = world_.GetElapsedTime();
+  return event;
 }
 
 int64_t EventGenerator::DrawEventTime() {

@@ -35,6 +35,7 @@ struct ModelEvent {
 
   size_t index = 0;  // In EventModel::GetEvents.
   std::string bytes;
+  Duration creation_time{};  // No client has sent it earlier. 0 for an erasure.
   std::vector<Acknowledgement> acknowledgements;
   LogIndex commit_version = 0;
   RowStamp stored_stamp;  // In its last committed part.
@@ -48,11 +49,15 @@ struct ModelEvent {
   std::set<uint64_t> earlier_epoch_versions;              // Those from before the last recovery.
   // Above those of the shipment's events that were acknowledged before it was created.
   int64_t min_order_version = 0;
+  // It was inserted again with a new commit version, so the feed has it out of order.
+  bool has_new_commit_version = false;
   int visible_entry_count = 0;  // Erasures do not hide an entry. Meaningless once it has expired.
   // The sent erasures that cover it. Each is in the model as an event at kErasureTime.
   std::vector<const ModelEvent*> erasures;
   // Its part has had no copy, and a writer may still lack it. Such an erasure keeps no event out.
   bool is_withheld = false;
+  // A merge has dropped it for an erasure whose loss was accepted later. A new insert clears it.
+  bool was_dropped_by_lost_erasure = false;
   std::vector<PartId> part_ids;  // Every committed part that has contained it, oldest first.
 };
 

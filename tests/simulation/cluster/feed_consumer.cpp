@@ -66,6 +66,7 @@ Task<bool> FeedConsumer::ReadPage() {
     received_events_.clear();
     order_versions_.clear();
     last_events_.clear();
+    newest_events_.clear();
     co_return true;
   }
   if (page.row_count > limit) {
@@ -116,6 +117,20 @@ void FeedConsumer::CheckRow(RowView row, uint64_t order_version) {
     verdict_.ReportSafetyViolation("feed", "it has {} after {}", event->Describe(),
                                    previous->Describe());
   }
+  CheckAcknowledgementOrder(*event);
+}
+
+// It relies on no stamp, so it also holds after a recovery and an accepted loss.
+void FeedConsumer::CheckAcknowledgementOrder(const ModelEvent& event) {
+  if (IsErasureRow(event.GetRow())) return;
+  const ModelEvent*& newest = newest_events_[event.GetRow().GetHash()];
+  if (newest == nullptr || newest->creation_time < event.creation_time) newest = &event;
+  if (event.acknowledgements.empty() || event.has_new_commit_version ||
+      event.acknowledgements.front().time >= newest->creation_time) {
+    return;
+  }
+  verdict_.ReportSafetyViolation("feed", "it has {} after {}, which was sent after its reply",
+                                 event.Describe(), newest->Describe());
 }
 
 void FeedConsumer::CheckOrder() {

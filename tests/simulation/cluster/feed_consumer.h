@@ -31,6 +31,7 @@ class FeedConsumer {
   // Resolves to whether the page had a change.
   Task<bool> ReadPage();
   void CheckRow(RowView row, uint64_t order_version);
+  void CheckAcknowledgementOrder(const ModelEvent& event);
   void CheckNothingIsMissing(Duration start_time);
 
   World& world_;
@@ -41,8 +42,9 @@ class FeedConsumer {
   FeedCursor cursor_ = FeedCursor::MakeOldest({});
   // These are since the last invalidation.
   std::set<const ModelEvent*> received_events_;
-  std::map<Fingerprint, uint64_t> order_versions_;     // By tie breaker.
-  std::map<uint64_t, const ModelEvent*> last_events_;  // By shipment hash.
+  std::map<Fingerprint, uint64_t> order_versions_;       // By tie breaker.
+  std::map<uint64_t, const ModelEvent*> last_events_;    // By shipment hash.
+  std::map<uint64_t, const ModelEvent*> newest_events_;  // The same, by creation_time.
   Duration caught_up_time_{};
   TaskScope tasks_;
 };

@@ -241,6 +241,9 @@ void ManifestChecker::ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit)
       (edit.added().empty() || edit.added(0).time_range().first() < shard.cutoff_us)) {
     world_.IncrementCounter("retention.commit_after_expiry");
   }
+  for (const proto::PartId& id : edit.resolved_parts()) {
+    if (FromProto(id) == withheld_part_) is_salvaging_ = false;
+  }
   if (edit.added().empty()) return;
   world_.IncrementCounter(edit.removed().empty() ? "commit.insert" : "commit.merge");
   if (edit.added(0).level() > 1) world_.IncrementCounter("merge.higher_level");
@@ -248,7 +251,7 @@ void ManifestChecker::ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit)
 }
 
 void ManifestChecker::ApplyAcceptedLoss(ShardModel& shard, const proto::ShardEdit& edit) {
-  may_invalidate_feed_ = true;
+  may_invalidate_feed_ = is_salvaging_ = true;
   const auto removed = shard.live_parts.extract(withheld_part_);
   const auto is_withheld = [this](const proto::PartId& id) {
     return FromProto(id) == withheld_part_;
@@ -271,6 +274,7 @@ void ManifestChecker::ApplyAcceptedLoss(ShardModel& shard, const proto::ShardEdi
   for (ModelEvent& event : model_.GetEvents()) {
     if (event.visible_entry_count == 0 && shard.IsEventCounted(event) && !event.IsErased() &&
         std::ranges::any_of(event.erasures, &ModelEvent::is_withheld)) {
+      event.was_dropped_by_lost_erasure = !event.part_ids.empty();
       forget_event(event);
     }
   }
@@ -311,6 +315,21 @@ void ManifestChecker::LoadAttempts() {
   }
 }
 
+bool ManifestChecker::IsKeptCommitVersion(ModelEvent& event, RowStamp stamp, PartId id) {
+  if ((!IsRecovering() && !is_salvaging_) || IsErasureRow(event.GetRow())) return false;
+  const auto is_earlier_insert = [&](const auto& insert) {
+    return insert.first == stamp.commit_version && insert.second != id;
+  };
+  if (std::ranges::none_of(event.commit_versions, is_earlier_insert)) LoadAttempts();
+  return stamp == RowStamp{} || std::ranges::any_of(event.commit_versions, is_earlier_insert);
+}
+
+bool ManifestChecker::ReplacesAcknowledgedStamp(const ModelEvent& event, RowStamp stamp) const {
+  return has_order_stamps_ && IsRecovering() && !IsErasureRow(event.GetRow()) &&
+         !event.acknowledgements.empty() && !event.part_ids.empty() &&
+         !event.order_versions.contains(stamp.order_version);
+}
+
 void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, ModelEvent& event) {
   bool is_valid = stamp == event.stored_stamp;
   if (entry.level == 0 && entry.part.format_version > 1) {
@@ -326,20 +345,15 @@ void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, Mod
         stamp.order_version <= stamp.commit_version ||
         (has_order_stamps_ && (IsClockOrder(stamp.order_version) ||
                                HasAttempt(event, stamp.order_version, entry.part.id)));
-    // A recovery and a salvage keep the commit version that the event had in an earlier insert.
-    const auto is_kept_version = [&] {
-      const auto is_earlier_insert = [&](const auto& insert) {
-        return insert.first == stamp.commit_version && insert.second != entry.part.id;
-      };
-      if (!may_invalidate_feed_ || IsErasureRow(event.GetRow())) return false;
-      if (std::ranges::none_of(event.commit_versions, is_earlier_insert)) LoadAttempts();
-      return stamp == RowStamp{} || std::ranges::any_of(event.commit_versions, is_earlier_insert);
+    const bool is_kept = IsKeptCommitVersion(event, stamp, entry.part.id);
+    event.has_new_commit_version |= !event.part_ids.empty() && !is_kept;
+    const auto is_new_version = [&] {
+      return std::ranges::all_of(
+          model_.ListLaterCommits(event.GetRow().GetShipmentId(), stamp.commit_version),
+          is_in_part);
     };
     is_valid = is_in_order && !IsClockOrder(stamp.commit_version) && is_below_later_rows &&
-               (std::ranges::all_of(
-                    model_.ListLaterCommits(event.GetRow().GetShipmentId(), stamp.commit_version),
-                    is_in_part) ||
-                is_kept_version());
+               (is_kept || is_new_version()) && !ReplacesAcknowledgedStamp(event, stamp);
     event.commit_versions.emplace(stamp.commit_version, entry.part.id);
     model_.SetStamp(event, stamp);
   } else if (IsLowerOrder(stamp.order_version, event.stored_stamp.order_version)) {
@@ -356,7 +370,10 @@ void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, Mod
 
 void ManifestChecker::CheckFirstErasureCommit(const ModelEvent& erasure) {
   for (const ModelEvent* event : model_.ListTimeline(erasure.GetRow().GetShipmentId())) {
-    if (event->visible_entry_count == 0 || model_.MayBeRemoved(*event) ||
+    // A recovery may have yet to insert an acknowledged event again.
+    const bool is_stored = event->visible_entry_count > 0 ||
+                           (!event->acknowledgements.empty() && !event->part_ids.empty());
+    if (!is_stored || model_.MayBeRemoved(*event) ||
         !IsLowerOrder(erasure.stamp.order_version, event->stamp.order_version) ||
         std::ranges::count(event->erasures, &erasure) == 0) {
       continue;
@@ -424,6 +441,7 @@ const CommittedPart* ManifestChecker::LoadPart(const ShardModel& shard, const Ma
     CheckStamp(entry, row.stamp, *event);
     if (erasure && event->part_ids.empty()) CheckFirstErasureCommit(*event);
     event->part_ids.push_back(id);
+    event->was_dropped_by_lost_erasure = false;
     committed.events.push_back(event);
     return true;
   };

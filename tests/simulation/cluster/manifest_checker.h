@@ -129,12 +129,16 @@ class ManifestChecker {
   void RelistParts(ShardModel& shard, const proto::ShardEdit& edit);
   void FinishRestore(ReplicaId replica_id);
   void ApplyProcess(const proto::Process& process);
-  // An insert must stamp its rows above all earlier ones, and a merge must keep each stamp.
   // Whether a part that was replicated, or that a node has or has quarantined, gives event
   // order_version.
   bool HasAttempt(const ModelEvent& event, uint64_t order_version, PartId excluded_id = {});
   // Adds the stamps of the insert parts on all disks to their events.
   void LoadAttempts();
+  // Whether a recovery or a salvage gives event, in part id, the version of an earlier insert.
+  bool IsKeptCommitVersion(ModelEvent& event, RowStamp stamp, PartId id);
+  // Whether a recovery gives an acknowledged event the stamp of a failed attempt.
+  bool ReplacesAcknowledgedStamp(const ModelEvent& event, RowStamp stamp) const;
+  // An insert must stamp its rows above all earlier ones, and a merge must keep each stamp.
   void CheckStamp(const ManifestEntry& entry, RowStamp stamp, ModelEvent& event);
   // The reinsertion of a failed attempt must cover no event that was written after that attempt.
   void CheckFirstErasureCommit(const ModelEvent& erasure);
@@ -196,6 +200,7 @@ class ManifestChecker {
   bool has_order_stamps_ = false;
   bool is_log_lost_ = false;
   bool may_invalidate_feed_ = false;
+  bool is_salvaging_ = false;  // withheld_part_ is pending after its accepted loss.
   std::set<ReplicaId> restoring_replica_ids_;
   LogIndex log_index_ = 0;
   LogIndex membership_version_ = 0;

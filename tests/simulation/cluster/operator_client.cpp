@@ -157,14 +157,19 @@ void OperatorClient::CheckRestoredRows(std::string_view rows,
         response.expired_count());
   }
   world_.IncrementCounter("retention.skipped_by_restore", response.expired_count());
+  uint64_t uncommitted_count = 0;
   for (const RowView row : row_list) {
     if (response.expired_count() > 0 && may_be_skipped(row)) continue;
     ModelEvent* const event = model_.FindEvent(row);
-    // A merged erasure has committed, and an acknowledged one must be in effect.
+    // A merged erasure has committed, and an acknowledged one must be in effect. Each other one
+    // that is not in effect must have been reported.
     if (response.omitted_erasure_count() > 0 && IsErasureRow(row) &&
-        FromProto(response.part()).part.id.GetOrigin() == PartOrigin::kInsert &&
-        (event == nullptr || event->acknowledgements.empty() || event->IsCommitted())) {
-      continue;
+        FromProto(response.part()).part.id.GetOrigin() == PartOrigin::kInsert) {
+      if (event != nullptr && event->IsCommitted()) continue;
+      if ((event == nullptr || event->acknowledgements.empty()) &&
+          ++uncommitted_count <= response.omitted_erasure_count()) {
+        continue;
+      }
     }
     if (event != nullptr && event->IsErasedAt(response.token_index())) continue;
     if (event == nullptr || !event->IsCommitted() ||

@@ -15,7 +15,7 @@ void ReplicaChecker::CheckNoEventIsDeleted() {
     for (size_t index = 0; index < previous.held_versions.size(); ++index) {
       if (previous.held_versions[index] == 0 || current.held_versions[index] != 0) continue;
       const ModelEvent& event = model_.GetEvents()[index];
-      if (model_.MayBeRemoved(event)) continue;
+      if (model_.MayBeRemoved(event) || event.was_dropped_by_lost_erasure) continue;
       const ReplicaModel* const replica =
           manifest_checker_.GetShardForHash(event.GetRow().GetHash()).FindReplica(*node);
       if (replica == nullptr || replica->IsSeeding() ||
