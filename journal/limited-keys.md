@@ -25,7 +25,7 @@ cluster must hold one key for each of 10,000 customers. The limit was 256, becau
   page, so a right guess of a hidden event gets the answer of a wrong one. Unlike another key's, this cursor is refused if its event
   or an earlier tie has been retracted.
 
-Response times remain observable, and so do the ends of an export's chunks, which its timing would show anyway.
+Response times remain observable. [An export's chunks](bugs/export-chunks-show-hidden-data.md) follow the visible bytes.
 
 ## The size of a page
 

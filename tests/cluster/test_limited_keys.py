@@ -1,6 +1,7 @@
 """A limited key gets the answers of a cluster that has only its events and fields."""
 
 import concurrent.futures
+import contextlib
 import random
 import re
 import time
@@ -335,6 +336,34 @@ def test_ten_thousand_keys_outlive_a_restart_and_a_recovery(new_cluster):
         for name, key in random.Random(0).sample(list(zip(names, keys, strict=True)), 200):
             [event] = api.copy_with_key(key).export_events()
             assert event["customer_id"] == name
+
+
+def read_chunks(api, path):
+    with contextlib.closing(api.open_connection()) as connection:
+        connection.request("GET", path, headers=api.build_headers())
+        response, chunks = connection.getresponse(), []
+        assert response.status == 200
+        while size := int(response.fp.readline(), 16):
+            chunks.append(response.fp.read(size + 2)[:-2])
+        return chunks
+
+
+def test_export_chunks_do_not_depend_on_hidden_data(new_cluster):
+    new_cluster.bring_up("--shards", 2)
+    new_cluster.create_key("admin")
+    admin_api = new_cluster.get_api()
+    for index in range(60):
+        admin_api.save_events([make_event(f"S{index}", 0, status="a", secret="x" * 900_000)])
+    admin_api.save_events([make_event("T", index, status="b" * 1000) for index in range(2000)])
+    api = admin_api.copy_with_key(create_key(new_cluster, fields=["status"]).parse_json()["key"])
+
+    start_time = time.monotonic()
+    chunks = read_chunks(api, "/v1/export?consistency=strong")
+    assert len(set(b"".join(chunks).splitlines())) == 2060
+    assert sum(chunk.count(b"\n") for chunk in chunks) == 2060
+    # A chunk ends early once a second. The last line and the withheld bytes add two.
+    irregular_count = sum(not -4 <= len(chunk) - 256 * 1024 < 1100 for chunk in chunks)
+    assert irregular_count <= 2 + time.monotonic() - start_time
 
 
 def test_page_size_does_not_depend_on_hidden_fields(new_cluster):

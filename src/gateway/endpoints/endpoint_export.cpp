@@ -1,3 +1,4 @@
+#include "common/bytes.h"
 #include "gateway/cursor.h"
 #include "gateway/endpoints.h"
 #include "gateway/partition.h"
@@ -11,6 +12,10 @@
 
 namespace waybill {
 namespace {
+
+constexpr size_t kUniformChunkSize = 256 * kKiB;
+// Proxies and clients take a long silence for a stall.
+constexpr Duration kMaxChunkDelay = 1s;
 
 // Renders the rows that follow start, if it is set, as NDJSON.
 StatusOr<std::string> RenderLines(std::string_view row_bytes,
@@ -60,8 +65,7 @@ class ExportStream final : public BodyStream {
   bool IsPageSkippable() const { return lines_->empty() && next_request_; }
 
   Task<StatusOr<std::optional<std::string>>> ReadChunk() override {
-    if (!lines_ && (next_request_ || fetch_result_)) CO_RETURN_IF_ERROR(co_await FetchPage());
-    co_return std::exchange(lines_, std::nullopt);
+    return scope_.IsLimited() ? ReadUniformChunk() : ReadPage();
   }
 
   Task<std::string> EncodeBytes(std::string bytes, bool is_last) override {
@@ -79,6 +83,36 @@ class ExportStream final : public BodyStream {
   }
 
  private:
+  Task<StatusOr<std::optional<std::string>>> ReadPage() {
+    if (!lines_ && (next_request_ || fetch_result_)) CO_RETURN_IF_ERROR(co_await FetchPage());
+    co_return std::exchange(lines_, std::nullopt);
+  }
+
+  // The end of a page depends on hidden rows and fields. This chunk ends with the line that fills
+  // kUniformChunkSize, unless the export ends or fails, or the scan takes kMaxChunkDelay.
+  Task<StatusOr<std::optional<std::string>>> ReadUniformChunk() {
+    const TimePoint deadline = clock_.GetTime() + kMaxChunkDelay;
+    const auto find_line_end = [this] {
+      return buffer_.find('\n', buffer_offset_ + kUniformChunkSize - 1);
+    };
+    while (find_line_end() == std::string::npos && !end_status_ && clock_.GetTime() < deadline) {
+      const StatusOr<std::optional<std::string>> page = co_await ReadPage();
+      if (page.ok() && page->has_value()) {
+        buffer_.erase(0, std::exchange(buffer_offset_, 0)).append(**page);
+      } else {
+        end_status_ = page.status();
+      }
+    }
+    if (buffer_offset_ == buffer_.size() && end_status_) {
+      CO_RETURN_IF_ERROR(*end_status_);
+      co_return std::nullopt;
+    }
+    const size_t line_end = find_line_end();
+    const size_t offset = std::exchange(
+        buffer_offset_, line_end == std::string::npos ? buffer_.size() : line_end + 1);
+    co_return buffer_.substr(offset, buffer_offset_ - offset);
+  }
+
   Task<> StoreFetchResult(Future<StatusOr<std::string>> result) {
     result.SetValue(co_await FetchLines());
   }
@@ -104,6 +138,9 @@ class ExportStream final : public BodyStream {
   std::optional<ExportPosition> start_;
   std::optional<std::string> lines_;
   std::optional<Future<StatusOr<std::string>>> fetch_result_;
+  std::string buffer_;  // Of ReadUniformChunk, which has returned the bytes before buffer_offset_.
+  size_t buffer_offset_ = 0;
+  std::optional<Status> end_status_;  // Set once no page follows buffer_.
   Reservation reservation_;
   TaskScope tasks_;
 };
