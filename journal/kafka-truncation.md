@@ -26,7 +26,7 @@ Once a second, a consumer without a subscription reads each partition that has s
   partition starts again at its earliest offset. An offset of an earlier release, or one that a tool has set, has no digest and is trusted.
 - The offset then passes each record whose digest is among the stored ones. At any other record the group's member seeks back to it.
 
-The committed offset is the only state, so a rebalance, a failed commit and a kill need no handling. A wrong suspicion only repeats records, which
+The committed offset is the only lasting state, so a rebalance, a failed commit and a kill need no handling. A wrong suspicion only repeats records, which
 stores no event twice. The library's automatic commit is off, so the command chooses each commit's metadata and can lower an offset.
 
 ## Cost

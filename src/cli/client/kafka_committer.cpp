@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <cstring>
 #include <optional>
@@ -10,6 +11,7 @@
 
 #include "common/hash.h"
 #include "common/ids.h"
+#include "common/integer_text.h"
 #include "process/output.h"
 
 namespace waybill {
@@ -36,24 +38,41 @@ struct PartitionCheck {
     }
     if (anchor && record.offset == anchor->offset) {
       has_anchor = record == *anchor;
-      return !has_anchor || stored.empty();
+      return !has_anchor;
     }
-    if (stored.empty() || record.offset > stored.back().offset) return true;
+    // The commit has passed that offset as one without a record.
+    if (record.offset < committed_offset) {
+      unsent_offset = record.offset;
+      return true;
+    }
+    if (stored.empty() || record.offset > stored.back().offset) {
+      next_offset = record.offset;
+      return true;
+    }
     if (*std::ranges::lower_bound(stored, record.offset, {}, &RecordDigest::offset) != record) {
       unsent_offset = record.offset;
       return true;
     }
     last_verified = record;
-    return record == stored.back();
+    return false;
+  }
+
+  // The last record that is stored and known to be in the log.
+  std::optional<RecordDigest> FindLastRecord() const {
+    if (last_verified) return last_verified;
+    return has_anchor ? anchor : std::nullopt;
   }
 
   int64_t start_offset = 0;
-  std::optional<RecordDigest> anchor;  // The record before the committed offset, if it is known.
+  int64_t committed_offset = RD_KAFKA_OFFSET_INVALID;
+  std::optional<RecordDigest> anchor;  // The last record before the committed offset, if known.
   std::vector<RecordDigest> stored;    // From the committed offset on.
   bool has_anchor = true;              // Whether the log may still have what precedes that offset.
   bool has_response = false;
   std::optional<RecordDigest> last_verified;
   std::optional<int64_t> unsent_offset;
+  // Of the record after FindLastRecord, or of the log's end. Transactions leave offsets in between.
+  int64_t next_offset = 0;
 };
 
 using PartitionChecks = std::map<int32_t, PartitionCheck>;
@@ -72,22 +91,50 @@ KafkaPartitionList MakePartitionList(const std::string& topic, int32_t partition
 // It has the offset, because a tool that moves the group may keep the metadata.
 std::string FormatMetadataPrefix(int64_t offset) { return fmt::format("waybill:{}:", offset); }
 
-void SetAnchor(rd_kafka_topic_partition_t& commit, RecordDigest anchor) {
-  commit.offset = anchor.offset + 1;
-  const std::string text =
-      fmt::format("{}{:016x}", FormatMetadataPrefix(anchor.offset), anchor.digest);
+// The metadata ends with the anchor's offset, unless that directly precedes offset.
+void SetCommit(rd_kafka_topic_partition_t& commit, int64_t offset, RecordDigest anchor) {
+  WAYBILL_CHECK(anchor.offset < offset);
+  commit.offset = offset;
+  std::string text = fmt::format("{}{:016x}", FormatMetadataPrefix(offset - 1), anchor.digest);
+  if (anchor.offset < offset - 1) text += fmt::format(":{}", anchor.offset);
   commit.metadata = rd_kafka_mem_malloc(nullptr, text.size());  // The list frees it.
   commit.metadata_size = text.size();
   std::memcpy(commit.metadata, text.data(), text.size());
 }
 
 std::optional<RecordDigest> ParseAnchor(const rd_kafka_topic_partition_t& commit) {
-  const std::string_view text(static_cast<const char*>(commit.metadata), commit.metadata_size);
+  std::string_view text(static_cast<const char*>(commit.metadata), commit.metadata_size);
   const std::string prefix = FormatMetadataPrefix(commit.offset - 1);
   if (!text.starts_with(prefix)) return std::nullopt;
-  const std::optional<uint64_t> digest = ParseHex64(text.substr(prefix.size()));
-  if (!digest) return std::nullopt;
-  return RecordDigest{commit.offset - 1, *digest};
+  text.remove_prefix(prefix.size());
+  const size_t separator_index = text.find(':');
+  const std::optional<uint64_t> digest = ParseHex64(text.substr(0, separator_index));
+  const std::optional<int64_t> offset =
+      separator_index == std::string_view::npos
+          ? commit.offset - 1
+          : ParseInteger<int64_t>(text.substr(separator_index + 1));
+  if (!digest || !offset || *offset < 0 || *offset >= commit.offset) return std::nullopt;
+  return RecordDigest{*offset, *digest};
+}
+
+// Whether member starts a partition without a committed offset at its first record.
+bool StartsAtEarliestOffset(rd_kafka_t& member) {
+  std::array<char, 16> value{};
+  size_t size = value.size();
+  // The library names a value by its first synonym.
+  return rd_kafka_conf_get(rd_kafka_conf(&member), "auto.offset.reset", value.data(), &size) ==
+             RD_KAFKA_CONF_OK &&
+         std::string_view(value.data()) == "smallest";
+}
+
+// Retention may have deleted unread records between two fetches of the second read.
+void CheckNextOffset(rd_kafka_t& reader, const std::string& topic, int32_t partition,
+                     PartitionCheck& check) {
+  int64_t first_offset = RD_KAFKA_OFFSET_INVALID;
+  int64_t end_offset = 0;
+  rd_kafka_get_watermark_offsets(&reader, topic.c_str(), partition, &first_offset, &end_offset);
+  const std::optional<RecordDigest> last_record = check.FindLastRecord();
+  if (!last_record || first_offset > last_record->offset + 1) check.next_offset = 0;
 }
 
 // After an error, checks have what was read until then. A timeout keeps an unreachable partition
@@ -118,6 +165,8 @@ Status ReadPartitions(rd_kafka_t& reader, const std::string& topic, PartitionChe
       if (!found->second.AddRecord(ComputeRecordDigest(*message))) continue;
     }
     found->second.has_response |= is_end;
+    if (is_end) found->second.next_offset = message->offset;
+    CheckNextOffset(reader, topic, message->partition, found->second);
     // This also drops the partition's records from the queue.
     const KafkaPartitionList finished = MakePartitionList(topic, message->partition, 0);
     if (rd_kafka_error_t* error = rd_kafka_incremental_unassign(&reader, finished.get())) {
@@ -241,19 +290,31 @@ Status KafkaCommitter::CommitVerifiedOffsets(bool includes_idle_partitions) {
   for (const rd_kafka_topic_partition_t& commit : std::span(committed->elems, committed->cnt)) {
     status.Update(ConvertError(commit.err, "get a committed offset"));
     if (commit.err != RD_KAFKA_RESP_ERR_NO_ERROR) continue;
-    PartitionCheck check{.start_offset = commit.offset, .anchor = ParseAnchor(commit)};
+    if (commit.offset >= 0) last_anchors_[commit.partition] = ParseAnchor(commit);
+    // Kafka removes the group's offsets with their topic, while member keeps its positions.
+    const auto last_anchor = last_anchors_.find(commit.partition);
+    const bool was_committed = last_anchor != last_anchors_.end();
+    PartitionCheck check{.start_offset = commit.offset, .committed_offset = commit.offset};
+    if (was_committed) check.anchor = last_anchor->second;
+    const int64_t first_new_offset =
+        std::max(commit.offset, check.anchor ? check.anchor->offset + 1 : 0);
     bool has_new_records = false;
     if (const std::scoped_lock lock(mutex_); stored_records_.contains(commit.partition)) {
       std::vector<RecordDigest>& stored = stored_records_[commit.partition];
       // Any other last record below the committed offset may mean that the log has become shorter.
       has_new_records = stored.back() != check.anchor;
-      std::erase_if(stored, [&](RecordDigest record) { return record.offset < commit.offset; });
+      std::erase_if(stored, [&](RecordDigest record) { return record.offset < first_new_offset; });
       check.stored = stored;
       if (stored.empty()) stored_records_.erase(commit.partition);
     }
     if (!has_new_records && !(includes_idle_partitions && check.anchor)) continue;
-    if (commit.offset < 0) check.start_offset = check.stored.front().offset;
-    if (check.anchor) check.start_offset = check.anchor->offset;
+    if (check.anchor) {
+      check.start_offset = check.anchor->offset;
+    } else if (commit.offset < 0) {
+      const bool needs_all_records = was_committed || StartsAtEarliestOffset(member_);
+      check.start_offset =
+          needs_all_records ? RD_KAFKA_OFFSET_BEGINNING : check.stored.front().offset;
+    }
     check.has_anchor = !check.anchor;
     checks.emplace(commit.partition, std::move(check));
   }
@@ -272,18 +333,26 @@ Status KafkaCommitter::CommitVerifiedOffsets(bool includes_idle_partitions) {
       check_status = RewindPartition(member_, topic_, partition, *check.unsent_offset);
     }
     status.Update(check_status);
-    if (!check_status.ok() || (!check.unsent_offset && !check.last_verified)) continue;
+    const std::optional<RecordDigest> last_record = check.FindLastRecord();
+    const bool has_progress =
+        check.last_verified || (last_record && check.next_offset > check.committed_offset);
+    if (!check_status.ok() || (!check.unsent_offset && !has_progress)) continue;
     rd_kafka_topic_partition_t& commit =
         *rd_kafka_topic_partition_list_add(commits.get(), topic_.c_str(), partition);
-    if (check.last_verified &&
-        check.last_verified->offset < check.unsent_offset.value_or(INT64_MAX)) {
-      SetAnchor(commit, *check.last_verified);
+    if (last_record && last_record->offset < check.unsent_offset.value_or(INT64_MAX)) {
+      const int64_t next_offset = check.unsent_offset ? 0 : check.next_offset;
+      SetCommit(commit, std::max(last_record->offset + 1, next_offset), *last_record);
     } else {
       commit.offset = *check.unsent_offset;
     }
   }
   if (commits->cnt == 0) return status;
-  status.Update(ConvertError(rd_kafka_commit(&member_, commits.get(), /*async=*/0), "commit"));
+  const Status commit_status =
+      ConvertError(rd_kafka_commit(&member_, commits.get(), /*async=*/0), "commit");
+  for (const rd_kafka_topic_partition_t& commit : std::span(commits->elems, commits->cnt)) {
+    if (commit_status.ok()) last_anchors_[commit.partition] = ParseAnchor(commit);
+  }
+  status.Update(commit_status);
   return status;
 }
 

@@ -1,12 +1,13 @@
 // Commits a consumer group's offsets. An offset does not identify a record, because Kafka can lose
 // the end of a log and write other records there. So an offset passes a record only if a second
 // read, which began after the first, has returned it too, and each commit carries the digest of the
-// record before it. See journal/kafka-truncation.md.
+// last record before it. See journal/kafka-truncation.md.
 #pragma once
 
 #include <condition_variable>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
@@ -52,6 +53,8 @@ class KafkaCommitter {
   bool is_stopping_ = false;
   RecordDigests stored_records_;  // Ascending, and not known to be committed.
   int read_timeout_ms_;           // For the next record of a second read.
+  // Of the last known commit of each partition.
+  std::map<int32_t, std::optional<RecordDigest>> last_anchors_;
   std::thread thread_;
 };
 

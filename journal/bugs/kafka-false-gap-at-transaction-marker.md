@@ -1,0 +1,10 @@
+# `ingest --kafka` took a deleted transaction marker for a gap
+
+Found by an independent model tester.
+
+- **Symptom.** After retention had emptied a partition that was read to its end, a restarted command reported a gap and exited with 1.
+- **Cause.** The commit stayed directly after the last record, before the marker and any aborted records.
+- **Fix.** The second read continues to the next record or the log's end, and the commit moves there. Its metadata names the last record, and a
+  record that later appears in between is read again.
+- **Cost.** One more fetch for each commit of an idle partition. An aborted transaction that is both written and deleted during a stop is still a gap.
+- **Test.** `test_deleted_transaction_markers_are_no_gap`.

@@ -1,0 +1,85 @@
+"""The offsets that `waybill ingest --kafka` commits beside transactions and a deleted topic."""
+
+import contextlib
+import json
+
+import pytest
+
+from harness.commands import start_waybill
+from harness.events import make_batch
+from harness.kafka_broker import run_kafka_broker
+from harness.waiting import wait_until
+
+
+@pytest.fixture
+def broker():
+    with run_kafka_broker() as broker:
+        yield broker
+
+
+@pytest.fixture
+def run_ingest(api, broker, tmp_path):
+    @contextlib.contextmanager
+    def run_command(*flags):
+        arguments = "ingest", *broker.flags, *flags, "--endpoint", api.url
+        with start_waybill(tmp_path / "ingest", *arguments) as command:
+            yield command
+            command.process.terminate()
+            command.wait_for_exit()
+
+    return run_command
+
+
+def encode_records(events):
+    return [json.dumps(event).encode() for event in events]
+
+
+def wait_for_commit(broker, offset):
+    wait_until(lambda: broker.committed_offset == offset, f"the commit of offset {offset}")
+
+
+def assert_stored(api, events):
+    assert all(api.get_latest([event["shipment_id"] for event in events]).values())
+
+
+@pytest.mark.parametrize("offset_reset", ["earliest", "latest"])
+def test_recreated_topic_is_read_from_its_start(api, broker, run_ingest, offset_reset):
+    new_events = make_batch(6)
+    broker.append_records(encode_records(make_batch(2)))
+    broker.committed_offset = 0
+    with run_ingest(f"--kafka-option=auto.offset.reset={offset_reset}"):
+        wait_for_commit(broker, 2)
+        with broker.lock:
+            broker.recreate_topic()
+            broker.append_records(encode_records(new_events))
+        wait_for_commit(broker, 6)
+    assert_stored(api, new_events)
+
+
+def test_deleted_transaction_markers_are_no_gap(api, broker, run_ingest):
+    events = make_batch(4)
+    broker.append_transaction(encode_records(events[:2]))
+    broker.append_transaction(encode_records(make_batch(2)), is_committed=False)
+    with run_ingest():
+        wait_for_commit(broker, 6)
+    broker.first_offset = 6
+    broker.append_transaction(encode_records(events[2:]))
+    with run_ingest() as command:
+        wait_for_commit(broker, 9)
+    assert "gap" not in command.read_stderr()
+    assert_stored(api, events)
+
+
+def test_record_that_replaces_a_committed_marker_is_stored(api, broker, run_ingest):
+    new_events = make_batch(3)
+    broker.append_transaction(encode_records(make_batch(2)))
+    with run_ingest():
+        wait_for_commit(broker, 3)
+    del broker.batches[2:]
+    broker.append_records(encode_records(new_events))
+    with run_ingest():
+        wait_for_commit(broker, 5)
+    assert_stored(api, new_events)
+    # Without its digest, the offset of the rewind would hide a second truncation.
+    assert 2 in dict(broker.commits)
+    assert all(metadata for _, metadata in broker.commits)
