@@ -39,7 +39,7 @@ Task<Status> StartBackup(const BackupTaskContext& context) {
   const auto begin = [has_generations = context.node.topology->HasFeature(kPartGenerationFeature)](
                          const BackupDirectory& directory, const std::string& name) {
     RETURN_IF_ERROR(BeginBackup(directory, name));
-    RETURN_IF_ERROR(DisputeForeignRecords(directory).status());
+    RETURN_IF_ERROR(DisputeForeignRecords(directory));
     return has_generations ? WriteFinalizeMarker(directory) : OkStatus();
   };
   co_return co_await RunOnDirectory(context, begin);
@@ -80,17 +80,7 @@ Task<Status> CopyRange(const BackupTaskContext& context, bool allows_sampling) {
 }
 
 Task<StatusOr<proto::ErasureRecordList>> MakeErasureRecordList(const BackupTaskContext& context) {
-  const auto list_records = [](const BackupDirectory& directory,
-                               const std::string&) -> StatusOr<std::vector<std::string>> {
-    ASSIGN_OR_RETURN(std::vector<std::string> names, ListErasureRecords(directory));
-    ASSIGN_OR_RETURN(const bool has_unchecked_record, DisputeForeignRecords(directory));
-    if (!has_unchecked_record) return names;
-    return MakeError(StatusCode::kFailedPrecondition,
-                     "a restored cluster has recorded its erasures in {} during this backup; "
-                     "repeat the backup",
-                     directory.GetPath());
-  };
-  CO_ASSIGN_OR_RETURN(const auto file_names, co_await RunOnDirectory(context, list_records));
+  CO_ASSIGN_OR_RETURN(const auto file_names, co_await RunOnDirectory(context, &ListCheckedRecords));
   proto::ErasureRecordList list;
   for (const std::string& file_name : file_names) {
     const auto check_record = [file_name](const BackupDirectory& directory, const std::string&) {

@@ -16,11 +16,6 @@ namespace {
 constexpr size_t kErasuresPerBatch = 256;
 constexpr size_t kMaxLoggedErasureCount = 1000;
 
-struct DirectoryErasures {
-  std::string rows;
-  std::shared_ptr<const ErasureSet> set;
-};
-
 struct Candidate {
   std::string row;
   TimeRange time_range;  // Of the erasure, without the expired times.
@@ -148,36 +143,51 @@ Task<Status> CheckNoEventIsCovered(const BackupTaskContext& context, HashRange h
 Task<StatusOr<std::shared_ptr<const ErasureSet>>> RestoreErasures(
     const BackupTaskContext& context, const proto::BackupDescriptor& descriptor,
     HashRange hash_range, bool should_store) {
-  auto load = [directory = context.directory, name = context.name, descriptor,
-               hash_range]() -> StatusOr<DirectoryErasures> {
-    ASSIGN_OR_RETURN(std::string rows, LoadErasures(directory, name, descriptor, hash_range));
-    ErasureRun::Builder builder;
-    for (const RowView row : SplitRows(rows)) builder.AddRow({row});
-    return DirectoryErasures{std::move(rows),
-                             std::make_shared<const ErasureSet>(std::vector{builder.FinishRun()})};
+  auto list_slices = [directory = context.directory, hash_range] {
+    return ListLoadSlices(directory, hash_range);
   };
-  CO_ASSIGN_OR_RETURN(const DirectoryErasures erasures,
-                      co_await context.worker.RunJob(std::move(load)));
-  if (erasures.rows.empty()) co_return nullptr;
-  CO_RETURN_IF_ERROR(CheckErasureFeature(context));
-  if (!should_store) co_return erasures.set;
-
-  WriteRouter router(context.node.runtime, context.node.transfers->GetBulkRpc(), context.topology);
-  router.MarkAsBackground();
-  const std::vector<RowView> all_rows = SplitRows(erasures.rows);
+  CO_ASSIGN_OR_RETURN(const std::vector<HashRange> slices,
+                      co_await context.worker.RunJob(std::move(list_slices)));
+  const auto builder = std::make_shared<ErasureRun::Builder>();  // One job at a time uses it.
+  std::optional<WriteRouter> router;
+  bool has_erasures = false;
   size_t skipped_count = 0;
-  for (std::span<const RowView> rows = all_rows; !rows.empty();) {
-    const size_t count = std::min(rows.size(), kErasuresPerBatch);
-    CO_ASSIGN_OR_RETURN(const size_t omitted_count,
-                        co_await StoreErasures(context, router, hash_range, rows.first(count)));
-    rows = rows.subspan(count);
-    skipped_count += omitted_count;
+  for (const HashRange slice : slices) {
+    auto load = [directory = context.directory, name = context.name, descriptor, slice,
+                 builder]() -> StatusOr<std::string> {
+      ASSIGN_OR_RETURN(std::string rows, LoadErasures(directory, name, descriptor, slice));
+      for (const RowView row : SplitRows(rows)) builder->AddRow({row});
+      return rows;
+    };
+    CO_ASSIGN_OR_RETURN(const std::string slice_rows,
+                        co_await context.worker.RunJob(std::move(load)));
+    if (slice_rows.empty()) continue;
+    has_erasures = true;
+    CO_RETURN_IF_ERROR(CheckErasureFeature(context));
+    if (!should_store) continue;
+    if (!router) {
+      router.emplace(context.node.runtime, context.node.transfers->GetBulkRpc(), context.topology)
+          .MarkAsBackground();
+    }
+    const std::vector<RowView> all_rows = SplitRows(slice_rows);
+    for (std::span<const RowView> rows = all_rows; !rows.empty();) {
+      const size_t count = std::min(rows.size(), kErasuresPerBatch);
+      CO_ASSIGN_OR_RETURN(const size_t omitted_count,
+                          co_await StoreErasures(context, *router, hash_range, rows.first(count)));
+      rows = rows.subspan(count);
+      skipped_count += omitted_count;
+    }
   }
+  if (!has_erasures) co_return nullptr;
   if (skipped_count > 0) {
     LogWarning("a restore has not stored the erasures that cover events of this cluster",
                {{"backup", context.name}, {"erasure_count", skipped_count}});
   }
-  co_return erasures.set;
+  auto finish_set = [builder] {
+    return std::make_shared<const ErasureSet>(std::vector{builder->FinishRun()});
+  };
+  co_return co_await RunOnWorker(context.node.runtime.workers, Lane::kBackground,
+                                 std::move(finish_set));
 }
 
 }  // namespace waybill

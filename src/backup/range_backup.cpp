@@ -303,13 +303,18 @@ class RangeBackup {
   }
 
   Task<Status> ReconcileErasures() {
-    auto record = [directory = context_.directory, name = context_.name, hash_range = hash_range_,
-                   entries = entries_, nonce = context_.node.runtime.random(),
-                   format_version = context_.node.topology->GetFormats().metadata] {
-      return RecordErasures(directory, name, hash_range, entries, format_version, nonce);
-    };
-    CO_ASSIGN_OR_RETURN(std::string other_rows, co_await context_.worker.RunJob(std::move(record)));
-    co_return co_await CheckNoEventIsCovered(context_, hash_range_, std::move(other_rows));
+    for (HashRange range = hash_range_; !range.IsEmpty();) {
+      auto record = [directory = context_.directory, name = context_.name, range,
+                     entries = entries_, nonce = context_.node.runtime.random(),
+                     format_version = context_.node.topology->GetFormats().metadata] {
+        return RecordErasures(directory, name, range, entries, format_version, nonce);
+      };
+      CO_ASSIGN_OR_RETURN(ErasureSlice other, co_await context_.worker.RunJob(std::move(record)));
+      CO_RETURN_IF_ERROR(
+          co_await CheckNoEventIsCovered(context_, hash_range_, std::move(other.rows)));
+      range = GetNextSliceRange(other.hash_range, hash_range_);
+    }
+    co_return OkStatus();
   }
 
   Task<Status> WriteManifest() {
@@ -399,26 +404,24 @@ Task<Status> RecordRangeErasures(const BackupTaskContext& context) {
   options.set_consistency(proto::CONSISTENCY_STRONG);
   CO_RETURN_IF_ERROR(co_await replica->WaitUntilFresh(options));
   const TimeRange times{kErasureTime, kErasureTime};
-  CO_ASSIGN_OR_RETURN(std::vector<VisiblePart> parts,
+  CO_ASSIGN_OR_RETURN(const std::vector<VisiblePart> parts,
                       replica->PinParts(replica->GetSearchIndex().SelectByRanges(hash_range, times),
                                         hash_range, times));
-  auto read_rows = [parts = std::move(parts)]() -> StatusOr<std::string> {
-    std::string rows;
-    for (const VisiblePart& part : parts) {
-      const Status status = AppendPartErasures(part, rows);
-      if (!status.ok()) return absl::UnavailableError(status.message());
-    }
-    return rows;
-  };
-  CO_ASSIGN_OR_RETURN(
-      std::string rows,
-      co_await RunOnWorker(context.node.runtime.workers, Lane::kBackground, std::move(read_rows)));
-  auto record = [directory = context.directory, name = context.name, rows = std::move(rows),
-                 format_version = context.node.topology->GetFormats().metadata,
-                 nonce = context.node.runtime.random()] {
-    return RecordForeignErasures(directory, name, rows, format_version, nonce);
-  };
-  co_return co_await context.worker.RunJob(std::move(record));
+  for (HashRange range = hash_range; !range.IsEmpty();) {
+    auto read_slice = [parts, range] { return ReadErasureSlice(parts, range); };
+    StatusOr<ErasureSlice> slice = co_await RunOnWorker(context.node.runtime.workers,
+                                                        Lane::kBackground, std::move(read_slice));
+    if (!slice.ok()) co_return absl::UnavailableError(slice.status().message());
+    range = GetNextSliceRange(slice->hash_range, hash_range);
+    auto record = [directory = context.directory, name = context.name,
+                   rows = std::move(slice->rows),
+                   format_version = context.node.topology->GetFormats().metadata,
+                   nonce = context.node.runtime.random()] {
+      return RecordForeignErasures(directory, name, rows, format_version, nonce);
+    };
+    CO_RETURN_IF_ERROR(co_await context.worker.RunJob(std::move(record)));
+  }
+  co_return OkStatus();
 }
 
 }  // namespace waybill

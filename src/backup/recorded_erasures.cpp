@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 #include <set>
 
@@ -27,8 +28,13 @@ constexpr std::string_view kForeignMarkerSuffix = ".foreign";
 constexpr std::string_view kDisputeMarkerSuffix = ".disputed";
 constexpr size_t kHexWordSize = 16;
 constexpr size_t kMaxFileBytes = 16 * kMiB;
+// With another seed, the owner's record of the same rows cannot inherit the markers.
+constexpr uint64_t kForeignChecksumSeed = 1;
+
+enum class Recorder : uint8_t { kOwner, kForeignCluster };
 
 using ErasureVisitor = absl::FunctionRef<void(RowView)>;
+using RecordVisitor = absl::FunctionRef<void(const std::string& file_name, RowView)>;
 using RecordPublisher = absl::FunctionRef<Status(const std::string& path, std::string_view bytes)>;
 
 Status VisitFile(const BackupDirectory& directory, const std::string& file_name,
@@ -99,7 +105,7 @@ bool MayHaveHashes(const std::string& file_name, HashRange hash_range) {
 // unless its loss is in lost_names or the operator has accepted it.
 std::vector<Status> VisitRecordedErasures(
     const BackupDirectory& directory, HashRange hash_range,
-    const google::protobuf::RepeatedPtrField<std::string>& lost_names, ErasureVisitor visitor) {
+    const google::protobuf::RepeatedPtrField<std::string>& lost_names, RecordVisitor visitor) {
   const StatusOr<std::vector<std::string>> file_names = ListErasureRecords(directory);
   if (!file_names.ok()) return {file_names.status()};
   const auto is_loss_accepted = [&](const std::string& file_name) {
@@ -111,7 +117,7 @@ std::vector<Status> VisitRecordedErasures(
   for (const std::string& file_name : *file_names) {
     if (!MayHaveHashes(file_name, hash_range)) continue;
     Status status = VisitFile(directory, file_name, [&](RowView row) {
-      if (hash_range.Contains(row.GetHash())) visitor(row);
+      if (hash_range.Contains(row.GetHash())) visitor(file_name, row);
     });
     if (status.ok() || (IsDamage(status) && is_loss_accepted(file_name))) continue;
     errors.push_back(std::move(status));
@@ -121,12 +127,13 @@ std::vector<Status> VisitRecordedErasures(
 }
 
 // Omits the rows of kind kReorder, which a backup applies to its parts.
-Status VisitPartErasures(const VisiblePart& part, HashRange hash_range, ErasureVisitor visitor) {
+// Stops once visitor returns false.
+Status VisitPartErasures(const VisiblePart& part, HashRange hash_range,
+                         absl::FunctionRef<bool(RowView)> visitor) {
   if (!HasErasureRows(part.part->GetInfo())) return OkStatus();
   const auto visit_row = [&](RowView row) {
     const std::optional<Erasure> erasure = ParseErasureRow(row);
-    if (erasure && erasure->kind != Erasure::Kind::kReorder) visitor(row);
-    return true;
+    return !erasure || erasure->kind == Erasure::Kind::kReorder || visitor(row);
   };
   PartId failed_part;
   return ScanParts({&part, 1}, hash_range, std::nullopt, visit_row, failed_part);
@@ -145,15 +152,24 @@ HashRange ComputeHull(std::string_view rows) {
 // Publishes those of the concatenated rows that no intact record has. Visits the recorded erasures
 // within hash_range, which contains rows, that are not among them.
 Status RecordNewErasures(const BackupDirectory& directory, HashRange hash_range,
-                         std::string_view rows, uint16_t format_version, RecordPublisher publish,
-                         ErasureVisitor visit_other) {
+                         std::string_view rows, uint16_t format_version, Recorder recorder,
+                         RecordPublisher publish, ErasureVisitor visit_other) {
   const auto get_key = [](RowView row) { return std::pair(row.GetHash(), row.ComputeDigest()); };
   absl::flat_hash_map<std::pair<uint64_t, uint64_t>, bool> is_recorded;
   for (const RowView row : SplitRows(rows)) is_recorded.emplace(get_key(row), false);
-  const auto mark_row = [&](RowView row) {
+  // The owner relies on no foreign record, which an operator may undo.
+  absl::flat_hash_set<std::string> ignored_names;
+  if (recorder == Recorder::kOwner && !rows.empty()) {
+    ASSIGN_OR_RETURN(const auto files, directory.ListFiles(kSubdirectory));
+    for (const DirectoryEntry& file : files) {
+      if (!file.name.ends_with(kForeignMarkerSuffix)) continue;
+      ignored_names.insert(file.name.substr(0, file.name.size() - kForeignMarkerSuffix.size()));
+    }
+  }
+  const auto mark_row = [&](const std::string& file_name, RowView row) {
     const auto found = is_recorded.find(get_key(row));
     if (found == is_recorded.end()) return visit_other(row);
-    found->second = true;
+    found->second |= !ignored_names.contains(file_name);
   };
   // The erasures of a damaged file are recorded again, if the cluster still has them.
   for (const Status& error : VisitRecordedErasures(directory, hash_range, {}, mark_row)) {
@@ -171,8 +187,9 @@ Status RecordNewErasures(const BackupDirectory& directory, HashRange hash_range,
   for (const proto::RecordedErasures& record : records) {
     const HashRange hull = ComputeHull(record.rows());
     const std::string bytes = EncodeBackupRecord(record, format_version);
+    const uint64_t seed = recorder == Recorder::kOwner ? 0 : kForeignChecksumSeed;
     const std::string file_name = fmt::format("{:016x}-{:016x}-{:016x}.erasures", hull.first,
-                                              hull.last, ComputeChecksum(bytes));
+                                              hull.last, ComputeChecksum(bytes, seed));
     RETURN_IF_ERROR(publish(directory.GetPath(kSubdirectory, file_name), bytes));
   }
   // Also without a new file: the writer of an earlier one may have crashed before this step.
@@ -181,17 +198,42 @@ Status RecordNewErasures(const BackupDirectory& directory, HashRange hash_range,
 
 }  // namespace
 
-Status AppendPartErasures(const VisiblePart& part, std::string& rows) {
-  return VisitPartErasures(part, {}, [&rows](RowView row) { rows += row.GetBytes(); });
+StatusOr<ErasureSlice> ReadErasureSlice(std::span<const VisiblePart> parts, HashRange hash_range,
+                                        size_t max_byte_count) {
+  for (ErasureSlice slice{.hash_range = hash_range};; slice.rows.clear()) {
+    HashRange& range = slice.hash_range;
+    const auto fits = [&] {
+      return slice.rows.size() <= max_byte_count || range.first == range.last;
+    };
+    const auto add_row = [&](RowView row) {
+      slice.rows += row.GetBytes();
+      return fits();
+    };
+    for (const VisiblePart& part : parts) {
+      if (fits()) RETURN_IF_ERROR(VisitPartErasures(part, range, add_row));
+    }
+    if (fits()) return slice;
+    range.last = std::midpoint(range.first, range.last);
+  }
 }
 
-StatusOr<std::string> RecordErasures(const BackupDirectory& directory, std::string_view name,
-                                     HashRange hash_range, std::span<const BackupEntry> entries,
-                                     uint16_t format_version, uint64_t nonce) {
-  std::string rows;
+HashRange GetNextSliceRange(HashRange slice_range, HashRange whole_range) {
+  if (slice_range.last >= whole_range.last) return HashRange::MakeEmpty();
+  const uint64_t first = slice_range.last + 1;
+  const uint64_t width = slice_range.last - slice_range.first;
+  // A slice that one shipment has narrowed widens again.
+  return {first,
+          (whole_range.last - first) / 2 <= width ? whole_range.last : first + 2 * width + 1};
+}
+
+StatusOr<ErasureSlice> RecordErasures(const BackupDirectory& directory, std::string_view name,
+                                      HashRange hash_range, std::span<const BackupEntry> entries,
+                                      uint16_t format_version, uint64_t nonce) {
+  std::vector<VisiblePart> parts;
   for (const BackupEntry& entry : entries) {
-    RETURN_IF_ERROR(AppendPartErasures(OpenEntry(directory, entry), rows));
+    if (HasErasureRows(entry.entry.part)) parts.push_back(OpenEntry(directory, entry));
   }
+  ASSIGN_OR_RETURN(const ErasureSlice slice, ReadErasureSlice(parts, hash_range));
   const auto publish = [&](const std::string& path, std::string_view bytes) {
     return PublishRecord(directory, name, path, bytes, nonce);
   };
@@ -202,9 +244,9 @@ StatusOr<std::string> RecordErasures(const BackupDirectory& directory, std::stri
       other_rows += row.GetBytes();
     }
   };
-  RETURN_IF_ERROR(
-      RecordNewErasures(directory, hash_range, rows, format_version, publish, add_other));
-  return other_rows;
+  RETURN_IF_ERROR(RecordNewErasures(directory, slice.hash_range, slice.rows, format_version,
+                                    Recorder::kOwner, publish, add_other));
+  return ErasureSlice{slice.hash_range, std::move(other_rows)};
 }
 
 Status RecordForeignErasures(const BackupDirectory& directory, std::string_view name,
@@ -221,21 +263,34 @@ Status RecordForeignErasures(const BackupDirectory& directory, std::string_view 
     return file->PublishFile();
   };
   const Status status = RecordNewErasures(directory, ComputeHull(rows), rows, format_version,
-                                          publish, [](RowView) {});
+                                          Recorder::kForeignCluster, publish, [](RowView) {});
   // A backup or a deletion of the owner has discarded the staged file.
   return absl::IsNotFound(status) ? absl::UnavailableError(status.message()) : status;
 }
 
-StatusOr<bool> DisputeForeignRecords(const BackupDirectory& directory) {
+Status DisputeForeignRecords(const BackupDirectory& directory) {
   ASSIGN_OR_RETURN(std::vector<UnconfirmedRecord> records, ListUnconfirmedRecords(directory, {}));
   std::erase_if(records, [](const UnconfirmedRecord& record) { return record.is_disputed; });
-  if (records.empty()) return false;
+  if (records.empty()) return OkStatus();
   FileSystem& file_system = directory.GetFileSystem();
   for (UnconfirmedRecord& record : records) {
     RETURN_IF_ERROR(WriteAndSyncFile(file_system, record.path.append(kDisputeMarkerSuffix), ""));
   }
-  RETURN_IF_ERROR(file_system.SyncDirectory(directory.GetPath(kSubdirectory)));
-  return true;
+  return file_system.SyncDirectory(directory.GetPath(kSubdirectory));
+}
+
+StatusOr<std::vector<std::string>> ListCheckedRecords(const BackupDirectory& directory,
+                                                      std::string_view name) {
+  ASSIGN_OR_RETURN(std::vector<std::string> file_names, ListErasureRecords(directory));
+  ASSIGN_OR_RETURN(const auto records, ListUnconfirmedRecords(directory, {}));
+  if (std::ranges::all_of(records, &UnconfirmedRecord::is_disputed)) return file_names;
+  // In this order, because a repeated commit takes a disputed record for a checked one.
+  RETURN_IF_ERROR(EndBackup(directory, name));
+  RETURN_IF_ERROR(DisputeForeignRecords(directory));
+  return MakeError(StatusCode::kFailedPrecondition,
+                   "a restored cluster has recorded its erasures in {} during this backup; "
+                   "repeat the backup",
+                   directory.GetPath());
 }
 
 Status CheckNoRecordIsDisputed(const BackupDirectory& directory,
@@ -273,6 +328,22 @@ StatusOr<bool> HasIntactErasureRecord(const BackupDirectory& directory,
   return status;
 }
 
+StatusOr<std::vector<HashRange>> ListLoadSlices(const BackupDirectory& directory,
+                                                HashRange hash_range, size_t max_byte_count) {
+  ASSIGN_OR_RETURN(const auto files, directory.ListFiles(kSubdirectory));
+  uint64_t byte_count = 0;
+  for (const DirectoryEntry& file : files) {
+    if (MatchesPattern(file.name, kNamePattern) && MayHaveHashes(file.name, hash_range))
+      byte_count += file.size;
+  }
+  const uint64_t width = (hash_range.last - hash_range.first) / (byte_count / max_byte_count + 1);
+  std::vector<HashRange> slices;
+  for (uint64_t first = hash_range.first;; first += width + 1) {
+    slices.push_back({first, first + std::min(width, hash_range.last - first)});
+    if (slices.back().last == hash_range.last) return slices;
+  }
+}
+
 StatusOr<std::string> LoadErasures(const BackupDirectory& directory, std::string_view name,
                                    const proto::BackupDescriptor& descriptor,
                                    HashRange hash_range) {
@@ -280,9 +351,11 @@ StatusOr<std::string> LoadErasures(const BackupDirectory& directory, std::string
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> keys;
   const auto add_row = [&](RowView row) {
     if (keys.emplace(row.GetHash(), row.ComputeDigest()).second) rows += row.GetBytes();
+    return true;
   };
-  const std::vector<Status> errors = VisitRecordedErasures(
-      directory, hash_range, descriptor.erasure_records().lost_names(), add_row);
+  const std::vector<Status> errors =
+      VisitRecordedErasures(directory, hash_range, descriptor.erasure_records().lost_names(),
+                            [&](const std::string&, RowView row) { add_row(row); });
   if (!errors.empty()) return errors.front();
   // These stand in for the lost records. BackupReader reports the damaged ones.
   for (const proto::BackupManifestReference& reference : descriptor.manifests()) {
@@ -302,7 +375,7 @@ StatusOr<std::string> LoadErasures(const BackupDirectory& directory, std::string
 std::vector<Status> VerifyRecordedErasures(const BackupDirectory& directory,
                                            const proto::BackupDescriptor& descriptor) {
   return VisitRecordedErasures(directory, {}, descriptor.erasure_records().lost_names(),
-                               [](RowView) {});
+                               [](const std::string&, RowView) {});
 }
 
 }  // namespace waybill

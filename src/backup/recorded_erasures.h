@@ -8,29 +8,46 @@
 #include <vector>
 
 #include "backup/backup_directory.h"
+#include "common/bytes.h"
 
 namespace waybill {
 
-// Records those erasures in the parts of entries that the directory lacks. name is the running
-// backup, which has copied or verified the parts. Returns the concatenated rows of the unexpired
-// recorded erasures within hash_range that the parts lack.
-StatusOr<std::string> RecordErasures(const BackupDirectory& directory, std::string_view name,
-                                     HashRange hash_range, std::span<const BackupEntry> entries,
-                                     uint16_t format_version, uint64_t nonce);
+// A job holds about this many bytes of erasures, or those of one shipment.
+inline constexpr size_t kMaxErasureSliceBytes = 16 * kMiB;
+
+struct ErasureSlice {
+  HashRange hash_range;
+  std::string rows;  // Concatenated.
+};
+
+// Returns the erasures of parts within a prefix of hash_range, without those of kind kReorder.
+StatusOr<ErasureSlice> ReadErasureSlice(std::span<const VisiblePart> parts, HashRange hash_range,
+                                        size_t max_byte_count = kMaxErasureSliceBytes);
+// The range to try after a slice of whole_range. It is empty after the last one.
+HashRange GetNextSliceRange(HashRange slice_range, HashRange whole_range);
+
+// For a prefix of hash_range, records those erasures in the parts of entries that the directory's
+// own records lack. name is the running backup, which has copied or verified the parts. Returns
+// that prefix, with the unexpired recorded erasures that the parts lack.
+StatusOr<ErasureSlice> RecordErasures(const BackupDirectory& directory, std::string_view name,
+                                      HashRange hash_range, std::span<const BackupEntry> entries,
+                                      uint16_t format_version, uint64_t nonce);
 // Records the concatenated rows of a cluster that does not own the directory. It takes no lock,
 // because the owner may be running a backup.
 Status RecordForeignErasures(const BackupDirectory& directory, std::string_view name,
                              std::string_view rows, uint16_t format_version, uint64_t nonce);
-// The owner calls this in a backup, which shows that the cluster that has recorded foreign erasures
-// has not replaced it. Returns whether it has found a record that it had not disputed before.
-StatusOr<bool> DisputeForeignRecords(const BackupDirectory& directory);
+// The owner calls this before a backup reads the records, which shows that the cluster that has
+// recorded foreign erasures has not replaced it.
+Status DisputeForeignRecords(const BackupDirectory& directory);
+// ListErasureRecords for the descriptor of the running backup name. Ends that backup and fails if a
+// foreign record has arrived since its start.
+StatusOr<std::vector<std::string>> ListCheckedRecords(const BackupDirectory& directory,
+                                                      std::string_view name);
 // Fails if the owner has been in use since a foreign record that descriptor does not list. A
 // restore of that backup could then neither omit nor return the record's events safely.
 Status CheckNoRecordIsDisputed(const BackupDirectory& directory,
                                const proto::BackupDescriptor& descriptor,
                                bool is_restored_into_owner);
-// Appends the erasures of part to rows, without those of kind kReorder.
-Status AppendPartErasures(const VisiblePart& part, std::string& rows);
 
 // The names of the records that the directory has or has had, ascending.
 StatusOr<std::vector<std::string>> ListErasureRecords(const BackupDirectory& directory);
@@ -38,6 +55,10 @@ StatusOr<std::vector<std::string>> ListErasureRecords(const BackupDirectory& dir
 StatusOr<bool> HasIntactErasureRecord(const BackupDirectory& directory,
                                       const std::string& file_name);
 
+// Divides hash_range for LoadErasures, by the size of the records.
+StatusOr<std::vector<HashRange>> ListLoadSlices(const BackupDirectory& directory,
+                                                HashRange hash_range,
+                                                size_t max_byte_count = kMaxErasureSliceBytes);
 // Returns the concatenated rows of the distinct erasures within hash_range: the recorded ones, and
 // those in the readable parts of the backup name. Fails if a record that it needs is missing or
 // damaged.

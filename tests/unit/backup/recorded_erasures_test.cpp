@@ -61,10 +61,62 @@ TEST_F(RecordedErasuresTest, DisputedRecordIsRefusedForEachBackupThatDoesNotList
   const auto is_refusal = IsError(StatusCode::kFailedPrecondition, file_name_);
   EXPECT_THAT(check_backup(kFirstName, /*is_restored_into_owner=*/true), is_refusal);
   EXPECT_EQ(check_backup(kFirstName, /*is_restored_into_owner=*/false), OkStatus());
-  EXPECT_EQ(DisputeForeignRecords(directory_), StatusOr<bool>(true));
-  EXPECT_EQ(DisputeForeignRecords(directory_), StatusOr<bool>(false));
+  EXPECT_EQ(DisputeForeignRecords(directory_), OkStatus());
   EXPECT_THAT(check_backup(kFirstName, /*is_restored_into_owner=*/false), is_refusal);
   EXPECT_EQ(check_backup(kSecondName, /*is_restored_into_owner=*/true), OkStatus());
+}
+
+TEST_F(RecordedErasuresTest, RepeatedCommitListsNoRecordThatArrivedDuringTheBackup) {
+  ASSERT_EQ(BeginBackup(directory_, kThirdName), OkStatus());
+  const proto::BackupDescriptor descriptor = WriteManifests(kThirdName, {});
+  EXPECT_THAT(ListCheckedRecords(directory_, kThirdName).status(),
+              IsError(StatusCode::kFailedPrecondition, "during this backup"));
+  EXPECT_FALSE(ListCheckedRecords(directory_, kThirdName).ok() &&
+               PublishBackup(kThirdName, descriptor).ok());
+}
+
+TEST_F(RecordedErasuresTest, OwnersErasureOutlivesTheUndoOfAnEqualForeignRecord) {
+  const BackupEntry entries[] = {{.entry = StorePart({erasure_row_})}};
+  ASSERT_EQ(BeginBackup(directory_, kThirdName), OkStatus());
+  ASSERT_EQ(RecordErasures(directory_, kThirdName, {}, entries, 1, 8).status(), OkStatus());
+  ASSERT_EQ(disk_.RenameFile(path_, path_ + ".lost"), OkStatus());
+  EXPECT_EQ(LoadRows(kFirstName), StatusOr<std::string>(erasure_row_));
+}
+
+TEST_F(RecordedErasuresTest, SlicesAreSmallAndHaveEachErasureOnce) {
+  constexpr size_t kMaxByteCount = 2000;
+  constexpr size_t kMaxShipmentRowCount = 100;
+  std::vector<VisiblePart> parts;
+  std::string all_rows;
+  for (int part_index = 0; part_index < 3; ++part_index) {
+    RowList rows(part_index == 0 ? kMaxShipmentRowCount : 300);
+    for (int index = 0; std::string & row : rows) {
+      const std::string shipment_id = fmt::format("{}-{}", part_index, part_index * ++index);
+      AppendErasureRow({.shipment_id = shipment_id, .time_range = {.last = index}}, row);
+      all_rows += row;
+    }
+    std::ranges::sort(rows, {}, [](const std::string& row) { return RowView(row.data()); });
+    parts.push_back({directory_.OpenPart({StorePart(rows).part}), {}});
+  }
+  std::string sliced_rows;
+  for (HashRange range; !range.IsEmpty();) {
+    const ErasureSlice slice = ReadErasureSlice(parts, range, kMaxByteCount).value();
+    EXPECT_TRUE(slice.rows.size() <= kMaxByteCount ||
+                SplitRows(slice.rows).size() == kMaxShipmentRowCount);
+    sliced_rows += slice.rows;
+    range = GetNextSliceRange(slice.hash_range, {});
+  }
+  EXPECT_TRUE(std::ranges::is_permutation(SplitRows(sliced_rows), SplitRows(all_rows)));
+
+  ASSERT_EQ(RecordForeignErasures(directory_, kThirdName, all_rows, 1, 8), OkStatus());
+  size_t byte_count = 0;
+  const std::vector<HashRange> slices = ListLoadSlices(directory_, {}, kMaxByteCount).value();
+  for (const HashRange slice : slices) {
+    const std::string rows = LoadErasures(directory_, kFirstName, {}, slice).value();
+    EXPECT_LT(rows.size(), all_rows.size() / 3);
+    byte_count += rows.size();
+  }
+  EXPECT_EQ(byte_count, all_rows.size() + erasure_row_.size());
 }
 
 TEST_F(RecordedErasuresTest, ListOutlivesALaterBackupWithoutOne) {
