@@ -111,8 +111,11 @@ class ResumePosition {
     return cursor + FormatTieCount(format == kRowOrderFormat ? 0 : tie_checksums_.size());
   }
 
-  // Makes the cursor one that release 3 continues, from the first tie of the last line.
+  // Makes the cursor one that every release continues in either order, from the first tie of the
+  // last line.
   void RestartTies() { should_restart_ties_ = true; }
+  // Whether the cursor names one of the ties, which only some versions of a cluster can locate.
+  bool HasTieBreaker() const { return !tie_checksums_.empty() && !should_restart_ties_; }
   // The checksums of the received lines that follow the cursor.
   std::multiset<uint64_t> ListRepeatedLines() const {
     if (!should_restart_ties_) return {};
@@ -153,14 +156,6 @@ std::string DropRepeatedLines(std::string_view lines, std::multiset<uint64_t>& r
     if (repeated_lines.extract(ComputeChecksum(line)).empty()) new_lines.append(line) += '\n';
   }
   return new_lines;
-}
-
-// Release 3 does not know the format e2, and its errors have no reason code.
-bool IsUnknownCursorFormat(const Status& status) {
-  const std::string message(GetMessage(status));
-  return absl::IsInvalidArgument(status) &&
-         message.find(fmt::format("cursor \"{}", kTimelineOrderFormat)) != std::string_view::npos &&
-         message.find("is not an export cursor") != std::string_view::npos;
 }
 
 // Opens a new stream when the latest one fails or stalls. A stalled stream stays open, since its
@@ -212,12 +207,9 @@ class ExportReceiver {
       return new_lines.empty() ? OkStatus()
                                : AddLines(stream, new_lines, splitter.GetCursorFormat());
     });
+    const bool has_tie_breaker = position_.HasTieBreaker();
+    const uint64_t start_line_count = line_count_;
     Status status = co_await FetchStream(stream, splitter);
-    if (IsUnknownCursorFormat(status)) {
-      position_.RestartTies();
-      stream.has_ended = true;
-      co_return RequestResume(status);
-    }
     // Until a body starts, the client itself retries for the rest of the timeout. One paused node
     // may have used it up, so the first attempt that times out is not the last.
     const bool has_timed_out =
@@ -228,6 +220,10 @@ class ExportReceiver {
     }
     const bool was_latest = FindLatestStream() == &stream;
     stream.has_ended = true;
+    if (!status.ok() && has_tie_breaker && line_count_ == start_line_count) {
+      position_.RestartTies();
+      if (absl::IsInvalidArgument(status)) co_return RequestResume(status);
+    }
     if (status.ok() || !IsRetryable(status) || HasStalled()) co_return FinishExport(status);
     if (!was_latest) co_return;
     const TimePoint now = clock_.GetTime();
