@@ -50,16 +50,20 @@ The model permits a false gap and reordering in one case: `copytruncate` of a fi
 |---|---|
 | Reject the first row after a truncation if the writer has ever split a line | With real logrotate and a buffered writer, it rejected valid rows in 6 of 6 runs, so I undid it. |
 | Reject every such row | It loses a valid event at each rotation. |
-| **Reject it if its first cell is shorter than an earlier one, and none had its shape** | Chosen. The shape is the size, and whether the first byte is a digit. For ids or times of one width it is exact. |
+| Reject it if its first cell is shorter than an earlier one, and none had its shape | The shape is the size, and whether the first byte is a digit. It stored `23` of `123` beside `45`. |
+| **The same, or if a longer one had its first byte at a later offset** | Chosen. It stores no rest of a cell that has the form of an earlier one. Ids of one width, and ids such as `S45` and `S123`, cost nothing. With `45` and `123`, a valid `45` is rejected and saved. |
 
-The shapes are two words in the position. A valid row is rejected only if it is the first with its shape. I first sampled 64 lines of each batch, and a
+The shapes are four words in the position. I first sampled 64 lines of each batch, and a
 tester showed both errors: a backlog's later shapes were missed, and a line within a quoted cell counted as a row.
 
 ## What no rule can decide
 
 In each case two histories leave the same files, and need opposite results.
 
-- **`23,...` after a truncation, in a log that has had `123` and `45`.** It is a whole row in one history, and the rest of one in the other.
+- **`234,...` after a truncation, in a log whose longest id so far is `123`.** It is a whole row in one history, and the rest of `1234` in the other. The lost bytes are in no file,
+  and a buffered writer can hold the rest for any time. Rejecting it is safe in both, but every log of one width would then lose a valid event to the rejects file at each rotation.
+- **Another, empty file has the name of the empty live file after a stop.** The directory was copied, or the file was written and then deleted. A copy need not keep times, and the
+  file may have grown since. So it is a gap, which skips nothing.
 - **A file that is written and deleted during a stop.** If the file that the checkpoint knows is gone, that is a gap. Otherwise, with dates as names or with
   `copytruncate` of a file that was empty, the directory equals one in which nothing was written. Only a gap at every restart would be safe.
 - **`scans.2.log` grows beside `scans.log`.** It is another log, or a rotation that one of this log's processes still has open. Skipping it would lose lines in the

@@ -1,5 +1,8 @@
 """Histories that leave the same files as one with the opposite result. See docs/known-issues.md."""
 
+import shutil
+import time
+
 import pytest
 
 from harness.cluster import reserve_cluster
@@ -13,18 +16,46 @@ from test_ingest_follow import Log, stop_command, wait_for_timeline
 pytestmark = pytest.mark.soak
 
 
-@mark_known_issue("the rest of the id has the shape of an earlier id")
-def test_cut_row_among_ids_of_several_sizes_is_not_stored(api, tmp_path):
-    log, events = Log(tmp_path, api.url), [make_event(name) for name in ("45", "123", "678")]
+def store_cut_row(api, tmp_path, shipment_ids, cut_id):
+    """Truncate a log of shipment_ids, and lose the first byte of the row of cut_id."""
+    log, events = Log(tmp_path, api.url), list(map(make_event, [*shipment_ids, cut_id, "678"]))
     header, *rows = encode_events(events, "csv").splitlines(keepends=True)
-    log.append_text(header + rows[0] + rows[1])
+    log.append_text(header + "".join(rows[:-2]))
     with log.follow_file() as command:
-        wait_for_timeline(api, command, events[1:2])
+        wait_for_timeline(api, command, events[-3:-2])
         log.rotate_file("copytruncate")
-        log.append_text(rows[1][1:] + rows[2])
-        wait_for_timeline(api, command, events[2:])
+        log.append_text(rows[-2][1:] + rows[-1])
+        wait_for_timeline(api, command, events[-1:])
+
+
+def test_cut_row_among_ids_of_several_sizes_is_not_stored(api, tmp_path):
+    store_cut_row(api, tmp_path, ["45", "123"], "123")
+    assert api.get_timeline("23")["events"] == []
+
+
+@mark_known_issue("the rest of the id is as long as the longest earlier one")
+def test_cut_row_of_the_longest_id_so_far_is_not_stored(api, tmp_path):
+    store_cut_row(api, tmp_path, ["46", "124"], "1234")
     with expect_known_issue():
-        assert api.get_timeline("23")["events"] == []
+        assert api.get_timeline("234")["events"] == []
+
+
+@mark_known_issue("the directory equals one in which the empty file was written and replaced")
+def test_copy_of_a_directory_with_an_empty_log_is_no_gap(api, tmp_path):
+    log, events = Log(tmp_path, api.url), make_timeline(2)
+    log.append_text(encode_ndjson(events[:1]))
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, events[:1])
+        log.rotate_file("rename")
+        time.sleep(3)  # The checkpoint gets the empty file.
+        stop_command(command)
+    shutil.copy2(log.path, tmp_path / "copy")
+    (tmp_path / "copy").replace(log.path)
+    log.append_text(encode_ndjson(events[1:]))
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, events)
+    with expect_known_issue():
+        assert "gap" not in command.read_stderr()
 
 
 @mark_known_issue("the directory equals one in which nothing was written")

@@ -13,17 +13,30 @@ uint64_t GetSizeBit(std::string_view row, char delimiter) {
   return uint64_t{1} << std::min<size_t>(row.find(delimiter), 63);
 }
 
+// Each digit counts as any other, and so does each byte outside ASCII.
+size_t GetByteIndex(unsigned char byte) {
+  if (absl::ascii_isdigit(byte)) return '0';
+  return std::min<size_t>(byte, 127);
+}
+
 }  // namespace
 
 void FirstCellShapes::AddRow(std::string_view row, char delimiter) {
-  if (row.find(delimiter) == std::string_view::npos) return;
+  const size_t cell_size = row.find(delimiter);
+  if (cell_size == std::string_view::npos) return;
   size_masks[GetMaskIndex(row)] |= GetSizeBit(row, delimiter);
+  for (size_t offset = 1; offset < cell_size; ++offset) {
+    const size_t index = GetByteIndex(row[offset]);
+    inner_byte_masks[index / 64] |= uint64_t{1} << (index % 64);
+  }
 }
 
 bool FirstCellShapes::MayBeCutRow(std::string_view row, char delimiter) const {
   if (row.empty()) return false;
   const uint64_t size_bit = GetSizeBit(row, delimiter);
-  return (size_masks[GetMaskIndex(row)] & size_bit) == 0 &&
+  const size_t index = GetByteIndex(row.front());
+  const bool starts_with_inner_byte = ((inner_byte_masks[index / 64] >> (index % 64)) & 1) != 0;
+  return (starts_with_inner_byte || (size_masks[GetMaskIndex(row)] & size_bit) == 0) &&
          (size_masks[0] | size_masks[1]) >> 1 >= size_bit;
 }
 

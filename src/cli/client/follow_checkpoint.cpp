@@ -35,6 +35,8 @@ FollowPosition ParsePosition(const Json& entry) {
   position.csv_delimiter = entry.value("csv_delimiter", ",")[0];
   auto& size_masks = position.first_cell_shapes.size_masks;
   size_masks = entry.value("first_cell_sizes", size_masks);
+  auto& inner_byte_masks = position.first_cell_shapes.inner_byte_masks;
+  inner_byte_masks = entry.value("first_cell_bytes", inner_byte_masks);
   position.live_inode = entry.value("live_inode", uint64_t{0});
   return position;
 }
@@ -47,6 +49,7 @@ Json FormatPosition(const FollowPosition& position) {
   entry["csv_header"] = position.csv_header;
   entry["csv_delimiter"] = std::string(1, position.csv_delimiter);
   entry["first_cell_sizes"] = position.first_cell_shapes.size_masks;
+  entry["first_cell_bytes"] = position.first_cell_shapes.inner_byte_masks;
   entry["live_inode"] = position.live_inode;
   return entry;
 }

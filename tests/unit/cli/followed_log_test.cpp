@@ -129,6 +129,10 @@ TEST_F(FollowedLogTest, FirstRowAfterATruncationNeedsTheShapeOfAnEarlierOne) {
   EXPECT_THAT(truncate_and_follow("234,4\nS12,5\n"), ElementsAre("!234,4", "S12,5"));
   EXPECT_THAT(truncate_and_follow("345,6\n"), ElementsAre("!345,6"));
   EXPECT_THAT(truncate_and_follow("1234567,7\n"), ElementsAre("1234567,7"));
+  EXPECT_THAT(truncate_and_follow("4567890,7\n45,7\n"), ElementsAre("4567890,7", "45,7"));
+  EXPECT_THAT(truncate_and_follow("67,7\n"), ElementsAre("!67,7"))
+      << "it may be the rest of 1234567";
+  EXPECT_THAT(truncate_and_follow("S78,7\n"), ElementsAre("S78,7"));
   std::filesystem::rename(path_, path_ + ".9");
   AppendText(path_, "8,8\n");
   EXPECT_THAT(FollowLog(), ElementsAre("8,8")) << "a rename loses no text";
