@@ -111,6 +111,17 @@ groups:
           summary: "{{ $labels.instance }} runs, but its HTTP port does not answer Prometheus."
           runbook: Prometheus's Targets page shows the error. Check the node's certificate, its --http-advertise and the firewall.
 
+      # Prometheus keeps its last targets once no node of http_sd_configs answers.
+      - alert: WaybillNodeNotDiscovered
+        expr: >
+          label_replace(max without (instance, rack) (waybill_cluster_node_up) == 1, "instance", "$1", "node", "(.*)")
+          unless on (job, instance) up{job="waybill", scope="node"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} runs, but is no target of Prometheus, so its alerts cannot fire."
+          runbook: Put the URLs of three running nodes into http_sd_configs, and reload Prometheus.
+
       - alert: WaybillShardUnderReplicated
         expr: max without (instance, rack) (waybill_shard_complete_replicas) < 3
         for: 15m
@@ -163,7 +174,7 @@ groups:
   - name: waybill-storage
     rules:
       - alert: WaybillDiskFull
-        expr: waybill_disk_full == 1
+        expr: waybill_disk_full == 1 and on (job, instance) waybill_replica_state == 1
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -85,9 +85,11 @@ tests:
       - {series: 'waybill_cluster_node_up{job="waybill", instance="a", node="lost"}', values: 1x4 0x70}
       - {series: 'waybill_cluster_node_up{job="waybill", instance="b", node="lost"}', values: 1x4 0x70}
       - {series: 'waybill_cluster_node_up{job="waybill", instance="a", node="firewalled"}', values: 1x75}
+      - {series: 'waybill_cluster_node_up{job="waybill", instance="a", node="new"}', values: _x9 1x65}
       - {series: 'waybill_cluster_machine_slow{instance="a", machine="c2", stage="disk"}', values: _x9 1x65}
       - {series: 'waybill_cluster_machine_slow{instance="a", machine="brief", stage="cpu"}', values: _x67 1x7}
       - {series: 'waybill_cluster_node_halted{instance="a", node="lost"}', values: _x9 1x65}
+      - {series: 'up{job="waybill", scope="node", instance="restarted"}', values: 1x4 0 1x70}
       - {series: 'up{job="waybill", scope="node", instance="lost"}', values: 1x4 0x70}
       - {series: 'up{job="waybill", scope="node", instance="firewalled"}', values: 1x4 0x70}
       - {series: 'waybill_cluster_rebuild_suspended{instance="a"}', values: 0x4 1x70}
@@ -106,6 +108,7 @@ tests:
           - {labels: '{alertname="WaybillMachineSlow", machine="c2", stage="disk"}', value: 1}
           - {labels: '{alertname="WaybillNodeHalted", node="lost"}', value: 1}
           - {labels: '{alertname="WaybillNodeNotScraped", instance="firewalled"}', value: 1}
+          - {labels: '{alertname="WaybillNodeNotDiscovered", instance="new", node="new"}', value: 1}
           - {labels: '{alertname="WaybillRebuildSuspended"}', value: 1}
           - {labels: '{alertname="WaybillCoordinatorDown", coordinator="c1"}', value: 1}
           - {labels: '{alertname="WaybillEtcdMemberDown"}', value: 1}
@@ -132,6 +135,8 @@ tests:
       - {series: 'waybill_disk_capacity_bytes{instance="n"}', values: 100x90}
       - {series: 'waybill_disk_available_bytes{instance="n"}', values: 16x19 1x70}
       - {series: 'waybill_disk_full{instance="n"}', values: 0x19 1x70}
+      - {series: 'waybill_disk_full{instance="spare"}', values: 0x19 1x70}
+      - {series: 'waybill_replica_state{instance="n", shard="1", state="ready"}', values: 1x90}
       - {series: 'waybill_disk_sync_duration_seconds_bucket{instance="n", le="0.2"}', values: 0+95x19 1805x70}
       - {series: 'waybill_disk_sync_duration_seconds_bucket{instance="n", le="0.5"}', values: 0+100x90}
       - {series: 'waybill_disk_sync_duration_seconds_bucket{instance="n", le="+Inf"}', values: 0+100x90}
