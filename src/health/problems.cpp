@@ -18,6 +18,10 @@ namespace {
 using ProblemList = std::vector<Problem>;
 
 constexpr char kNetworkRemedy[] = "Check the network and the firewalls between them.";
+// A member's links fail a few seconds before it counts as down.
+constexpr char kEtcdLinkRemedy[] =
+    "If an etcd member has stopped, start it. Otherwise check the network and the firewalls "
+    "between them.";
 
 std::string FormatShardIds(const NameList& ids) {
   return fmt::format("{} {}", ids.size() == 1 ? "Shard" : "Shards", FormatNames(ids));
@@ -402,6 +406,7 @@ void AddMissingHostProblems(const ClusterHealth& health, ProblemList& problems) 
 // The failed links between processes that are up.
 void AddLinkProblems(const ClusterHealth& health, ProblemList& problems) {
   std::set<std::string> descriptions;
+  bool has_etcd_link = false;
   const auto is_link_down = [&](const NodeHealth& caller, const proto::Process& callee) {
     return caller.state == HealthState::kUp && caller.process != &callee &&
            health.GetLinks().GetState(caller.process->id(), callee) == LinkState::kDown;
@@ -438,6 +443,7 @@ void AddLinkProblems(const ClusterHealth& health, ProblemList& problems) {
     for (const proto::EtcdMemberStatus& member : health.GetStatus().etcd_members()) {
       if (GetMemberState(member) == HealthState::kUp &&
           std::ranges::count(coordinator.status->down_etcd_endpoints(), member.endpoint()) > 0) {
+        has_etcd_link = true;
         descriptions.insert(process.name() + " cannot reach the etcd member " +
                             GetMemberName(member));
       }
@@ -447,6 +453,7 @@ void AddLinkProblems(const ClusterHealth& health, ProblemList& problems) {
   for (auto first = members.begin(); first != members.end(); ++first) {
     for (auto second = std::next(first); second != members.end(); ++second) {
       if (first->is_up() && second->is_up() && !AreMembersConnected(*first, *second)) {
+        has_etcd_link = true;
         descriptions.insert(fmt::format("the etcd members {} and {} cannot reach each other",
                                         GetMemberName(*first), GetMemberName(*second)));
       }
@@ -457,7 +464,8 @@ void AddLinkProblems(const ClusterHealth& health, ProblemList& problems) {
   problems.push_back(
       {"link_down", Severity::kDegraded,
        count == 1 ? *descriptions.begin() : fmt::format("{} connections fail", count),
-       FormatNames({descriptions.begin(), descriptions.end()}) + '.', kNetworkRemedy});
+       FormatNames({descriptions.begin(), descriptions.end()}) + '.',
+       has_etcd_link ? kEtcdLinkRemedy : kNetworkRemedy});
 }
 
 void AddReplicaProblems(const ClusterHealth& health, ProblemList& problems) {

@@ -121,6 +121,10 @@ def test_cursor_of_another_history_is_gone(new_cluster, tmp_path, fault):
     for _ in range(100):  # The log reaches the index of the cursor again.
         cluster.get_api().save_events(make_batch(1))
     assert consumer.request_page().parse_error(410)["code"] == "gone"
+    cursor_path = tmp_path / "cursor"
+    cursor_path.write_text(consumer.position["cursor"] + "\n")
+    result = cluster.run_command("changes", "--cursor-file", cursor_path, expected_exit_code=1)
+    assert f"delete {cursor_path}" in result.stderr
     Consumer(cluster.get_api()).assert_equal_to_export()
 
 

@@ -3,6 +3,7 @@
 import copy
 
 import pytest
+from selenium.webdriver import Keys
 
 from harness.browser import PHONE_VIEWPORT, start_browser
 from harness.waiting import wait_until
@@ -186,6 +187,39 @@ def test_similar_racks_problems_and_numbers_can_be_told_apart(browser, status):
     assert browser.get_text("#map .shard") == "1"
     browser.find_element("#text-filter").send_keys("0")
     assert browser.get_text("#map .shard") == "4"
+
+
+def test_racks_that_differ_at_both_ends_have_distinct_labels(browser, status):
+    status = scale_status(status, 4, 3)
+    racks = ["dc1-rack-01", "dc1-rack-02", "dc2-rack-01", "dc2-rack-02"]
+    for index, node in enumerate(status["nodes"]):
+        node["rack"] = racks[index % len(racks)]
+    browser.replace_status(status)
+    assert len(set(browser.get_text("#map .label").split()[1:])) == len(racks)
+    assert not any(
+        browser.evaluate_for_each("#map .label", "element.scrollWidth > element.clientWidth")
+    )
+
+
+def test_search_finds_a_rack_and_a_spare_node(browser, status):
+    status = scale_status(status, 2, 6)
+    status["nodes"].append(status["nodes"][0] | {"name": "spare"})
+    browser.replace_status(status)
+    search_field = browser.find_element("#text-filter")
+    search_field.send_keys("rack-4")
+    assert browser.get_text("#map .shard") == "2"
+    search_field.clear()
+    search_field.send_keys("spare")
+    assert browser.get_text("#map") == "spare holds no replica."
+
+
+def test_closing_the_details_returns_the_focus_to_the_map(browser):
+    for key in Keys.ESCAPE, Keys.ENTER:
+        cell = browser.find_element("#map .cell")
+        cell.click()
+        browser.find_element("#details button").send_keys(key)
+        assert browser.get_text("#details") == ""
+        assert browser.driver.switch_to.active_element == cell
 
 
 def test_page_reloads_when_its_node_runs_another_version(browser, status):

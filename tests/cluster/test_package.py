@@ -30,6 +30,9 @@ def check_contents(root):
         "zsh/vendor-completions/_waybill",
         "fish/vendor_completions.d/waybill.fish",
         "waybill/prometheus/alerts.yml",
+        "waybill/prometheus/alerts_test.yml",
+        "waybill/clients/python/src/waybill/__init__.py",
+        "doc/waybill/changelog.gz",
     ):
         assert (root / "usr/share" / name).stat().st_size > 0
     assert ".symtab" not in run_program("readelf", "--sections", root / "usr/bin/waybill")

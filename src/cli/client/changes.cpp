@@ -19,6 +19,17 @@ Status WritePage(FileSystem& file_system, const FeedResponse& page, const std::s
   return absl::CancelledError("a signal has ended the command before its output was read");
 }
 
+Task<StatusOr<std::string>> FetchPage(HttpClient& client, HttpRequest request,
+                                      const std::string& cursor_path) {
+  CO_ASSIGN_OR_RETURN(HttpResponse response, co_await client.SendRequest(std::move(request)));
+  const Status status = ConvertToStatus(response);
+  if (status.ok()) co_return std::move(response.body);
+  if (response.status_code != 410 || cursor_path.empty()) co_return status;
+  co_return AttachDetail(status,
+                         fmt::format("To start again, delete {}, whose cursor overrides --start.",
+                                     EscapeText(cursor_path)));
+}
+
 Task<Status> ReturnOk() { co_return OkStatus(); }
 
 // Fetches each page while a worker writes the previous one.
@@ -34,7 +45,8 @@ Task<Status> PrintChanges(Runtime& runtime, const ChangesOptions& options) {
     const TimePoint request_time = runtime.clock.GetTime();
     HttpRequest request =
         MakeFeedRequest({cursor, options.start, options.partition, options.should_follow});
-    const StatusOr<std::string> body = co_await client->FetchBody(std::move(request));
+    const StatusOr<std::string> body =
+        co_await FetchPage(*client, std::move(request), options.cursor_path);
     StatusOr<FeedResponse> page = body.ok() ? ParseFeedResponse(reader, *body) : body.status();
     CO_RETURN_IF_ERROR(co_await std::exchange(output, ReturnOk()));
     if (options.should_follow && IsRetryable(body.status())) {

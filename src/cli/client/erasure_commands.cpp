@@ -153,11 +153,12 @@ Status RunErase(const EraseOptions& options, OutputFormat format) {
   if (format == OutputFormat::kJson) {
     PrintJson(result);
   } else {
-    PrintText(fmt::format("Erased the events of {} before {}, and retracted {}.\nToken: {}\n",
-                          FormatCount(options.shipment_ids.size(), "shipment"),
-                          EscapeText(FormatCell(result, "to")),
-                          FormatCount(GetCount(result, "retracted"), "later event"),
-                          EscapeText(FormatCell(result, "token"))));
+    PrintText(fmt::format(
+        "Erased any events of {} before {}, and retracted {}. An id without events is not "
+        "reported.\nToken: {}\n",
+        FormatCount(options.shipment_ids.size(), "shipment"), EscapeText(FormatCell(result, "to")),
+        FormatCount(GetCount(result, "retracted"), "later event"),
+        EscapeText(FormatCell(result, "token"))));
   }
   return options.should_wait ? RunTask(WaitForPurge, options.connection) : OkStatus();
 }

@@ -12,6 +12,7 @@
 #include "http/http_client.h"
 #include "manifest/topology.h"
 #include "manifest/upgrade_rules.h"
+#include "process/output.h"
 #include "process/run_task.h"
 #include "server/etcd_launcher/member_directory.h"
 
@@ -92,6 +93,9 @@ class Poller {
         options_(options),
         deadline_(runtime.clock.GetTime() + options.timeout) {}
 
+  // Prints once why it still waits, which may be a wrong flag.
+  void ReportCauseAfter(Duration delay) { report_time_ = runtime_.clock.GetTime() + delay; }
+
   Task<Status> PollUrl(std::string process_name, std::string url, std::string target,
                        BodyCheck check_body = nullptr) {
     CO_ASSIGN_OR_RETURN(const auto client,
@@ -127,6 +131,10 @@ class Poller {
       co_return MakeError(StatusCode::kDeadlineExceeded, "the cluster is not ready after {} s: {}",
                           options_.timeout / 1.0s, cause);
     }
+    if (runtime_.clock.GetTime() >= report_time_) {
+      report_time_ = TimePoint::max();
+      PrintDiagnostic(EscapeText(fmt::format("Waiting for the cluster: {}", cause)));
+    }
     co_await SleepFor(runtime_.clock, kPollInterval);
     co_return OkStatus();
   }
@@ -134,6 +142,7 @@ class Poller {
   Runtime& runtime_;
   const ReadinessOptions& options_;
   TimePoint deadline_;
+  TimePoint report_time_ = TimePoint::max();
 };
 
 Task<StatusOr<proto::ClusterStatusResponse>> PollCoordinators(Runtime& runtime,
@@ -173,6 +182,7 @@ Task<StatusOr<proto::ClusterStatusResponse>> PollAnyStatus(Runtime& runtime,
                                                            const CoordinatorAddresses& coordinators,
                                                            const ReadinessOptions& options) {
   Poller poller(runtime, options);
+  poller.ReportCauseAfter(kAttemptTimeout);
   co_return co_await poller.PollStatus(coordinators);
 }
 

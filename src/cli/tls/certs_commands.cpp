@@ -11,6 +11,8 @@ constexpr std::string_view kCopyHint =
     "Copy each new or changed directory to its host, as that server's --tls-dir.";
 constexpr std::string_view kTrustHint =
     "Copy ca.pem to every host and client, and restart the etcd members one at a time.";
+constexpr std::string_view kFinishHint =
+    "Copy ca.pem to every host and client. The etcd members restart by themselves.";
 
 StatusOr<std::vector<CertificateSubject>> ParseSubjects(const CertsOptions& options) {
   std::vector<CertificateSubject> subjects;
@@ -99,9 +101,9 @@ Status RunCertsRotateCa(const CertsOptions& options, OutputFormat format) {
     RETURN_IF_ERROR(directory.SwitchCertificates(options.valid_day_count));
     return PrintCertificates(directory, format, kCopyHint);
   }
-  RETURN_IF_ERROR(options.rotation_step == "begin" ? directory.BeginRotation()
-                                                   : directory.FinishRotation());
-  return PrintCertificates(directory, format, kTrustHint);
+  const bool is_begin = options.rotation_step == "begin";
+  RETURN_IF_ERROR(is_begin ? directory.BeginRotation() : directory.FinishRotation());
+  return PrintCertificates(directory, format, is_begin ? kTrustHint : kFinishHint);
 }
 
 Status RunCertsList(const CertsOptions& options, OutputFormat format) {

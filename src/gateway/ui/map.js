@@ -3,7 +3,7 @@
 import { CONDITIONS, describeCondition } from "./cluster.js";
 import { renderDetails } from "./details.js";
 import { describeElement as element, patchChildren } from "./dom.js";
-import { formatInteger, omitCommonPrefix } from "./format.js";
+import { formatInteger, formatList, omitCommonPrefix } from "./format.js";
 import { findNeighbor, layOutMap } from "./map_layout.js";
 
 const ARROW_STEPS = new Map([
@@ -30,6 +30,10 @@ function hasProblem(shard) {
   return !shard.writable || shard.replicas.some(isAffected);
 }
 
+function matchesText({ name, rack }, text) {
+  return name.toLowerCase().includes(text) || rack.toLowerCase().includes(text);
+}
+
 // A number selects the shard and the nodes that have exactly that number, if there are any.
 function filterByText(shards, text) {
   const hasNode = (shard, isMatch) => shard.replicas.some(({ node }) => isMatch(node.name));
@@ -38,11 +42,23 @@ function filterByText(shards, text) {
     ? shards.filter((shard) => shard.id === Number(text) || hasNode(shard, hasNumber))
     : [];
   if (numbered.length > 0) return numbered;
-  return shards.filter((shard) => hasNode(shard, (name) => name.toLowerCase().includes(text)));
+  return shards.filter((shard) => shard.replicas.some(({ node }) => matchesText(node, text)));
+}
+
+function getFilterText() {
+  return textFilter.value.trim().toLowerCase();
+}
+
+function describeEmptyMap() {
+  const text = getFilterText();
+  const isMatch = (node) => text !== "" && node.replicaCount === 0 && matchesText(node, text);
+  const names = cluster.nodes.filter(isMatch).map(({ name }) => name);
+  if (names.length === 0) return "No shard matches the filter.";
+  return `${formatList(names)} ${names.length === 1 ? "holds" : "hold"} no replica.`;
 }
 
 function listShownShards() {
-  const shards = filterByText(cluster.shards, textFilter.value.trim().toLowerCase());
+  const shards = filterByText(cluster.shards, getFilterText());
   return problemFilter.checked ? shards.filter(hasProblem) : shards;
 }
 
@@ -77,13 +93,29 @@ function renderCell(cell, selectedShard, focusKey) {
   return element("button", attributes, text);
 }
 
-function renderBands(selectedShard) {
-  if (bands.length === 0) return element("p.muted", {}, "No shard matches the filter.");
+// Returns the text of each rack, and widens the labels until those are distinct.
+function fitLabels() {
+  map.style.removeProperty("--label-width");
+  const minLength = Math.floor(getPixels("--label-width") / LABEL_CHARACTER_WIDTH_PX);
+  const maxLength = Math.floor(map.clientWidth / 3 / LABEL_CHARACTER_WIDTH_PX);
+  const racks = [...new Set(cluster.replicas.map(({ node }) => node.rack))];
+  for (let length = minLength; ; length += 1) {
+    const texts = racks.map((rack) => omitCommonPrefix(rack, racks, length));
+    // The style sheet replaces the end of a longer text by an ellipsis.
+    const clipText = (text) => (text.length > length ? text.slice(0, length - 1) : text);
+    if (new Set(texts.map(clipText)).size < racks.length && length < maxLength) continue;
+    if (length > minLength) {
+      // The margin is for the ellipsis, which is wider than other characters.
+      map.style.setProperty("--label-width", `${(length + 2) * LABEL_CHARACTER_WIDTH_PX}px`);
+    }
+    return new Map(racks.map((rack, index) => [rack, texts[index]]));
+  }
+}
+
+function renderBands(selectedShard, rackTexts) {
+  if (bands.length === 0) return element("p.muted", {}, describeEmptyMap());
   const cells = bands.flat().flatMap((row) => row.cells);
   const focusKey = (cells.find((cell) => cell?.key === selectedKey) ?? cells[0]).key;
-  const labels = [...new Set(bands.flat().map((row) => row.label))];
-  const maxLength = Math.floor(getPixels("--label-width") / LABEL_CHARACTER_WIDTH_PX);
-  const texts = new Map(labels.map((label) => [label, omitCommonPrefix(label, labels, maxLength)]));
   const renderRow = (row) =>
     element(
       "div.row",
@@ -91,7 +123,7 @@ function renderBands(selectedShard) {
       element(
         "span.label",
         { class: row.isContinuation && "muted", title: row.label },
-        texts.get(row.label),
+        row.isHeader ? row.label : rackTexts.get(row.label),
       ),
       row.cells.map((cell) => renderCell(cell, selectedShard, focusKey)),
     );
@@ -138,6 +170,7 @@ function redrawMap() {
   if (cluster === null) return;
   const shards = listShownShards();
   map.classList.toggle("dense", shards.length > MAX_SPACIOUS_SHARD_COUNT);
+  const rackTexts = fitLabels();
   bands = layOutMap(shards, countColumns());
   const columnCount = Math.max(1, ...bands.flat().map((row) => row.cells.length));
   map.style.setProperty("--column-count", columnCount);
@@ -148,7 +181,7 @@ function redrawMap() {
     selectedKey = selectedShard?.key ?? null;
   }
   const hadFocus = map.contains(document.activeElement);
-  patchChildren(map, renderBands(selectedShard));
+  patchChildren(map, renderBands(selectedShard, rackTexts));
   patchChildren(document.getElementById("legend"), renderLegend());
   patchChildren(details, selectedShard && renderDetails(selectedShard, selectedKey));
   details.hidden = selectedShard === undefined;
@@ -161,6 +194,12 @@ function selectCell(key) {
   redrawMap();
   // The details may have opened over the cell.
   map.querySelector("[aria-current]")?.scrollIntoView({ block: "nearest" });
+}
+
+// The focus would otherwise be lost with the button. Focusing a cell selects it, so that is first.
+function closeDetails() {
+  focusCell(selectedKey, { preventScroll: true });
+  selectCell(null);
 }
 
 function handleKey(event) {
@@ -182,6 +221,7 @@ for (const type of ["focusin", "click"]) {
   map.addEventListener(type, (event) => selectCell(event.target.dataset.key));
 }
 map.addEventListener("keydown", handleKey);
-details.addEventListener("click", (event) => event.target.matches("button") && selectCell(null));
+details.addEventListener("click", (event) => event.target.matches("button") && closeDetails());
+details.addEventListener("keydown", (event) => event.key === "Escape" && closeDetails());
 for (const filter of [problemFilter, textFilter]) filter.addEventListener("input", redrawMap);
 addEventListener("resize", redrawMap);
