@@ -36,6 +36,21 @@ survive splits and shard merges, so cursors do too.
 - **A waiting request polls.** Replicas keep no state for a consumer. With many idle shards, a notification
   would be cheaper.
 
+## A large shipment
+
+A part sorts a shipment by time, and the feed by commit version. So each page within a shipment decoded all of it: 2,000 to 5,000 changes a second at 3 million events.
+The index has the commit versions and the times of each section and block. `SelectChanges` takes from them a key that bounds one page, and the times of the blocks that may have rows up to it.
+
+| option | outcome |
+|---|---|
+| Skip blocks by the bound that the scan has found so far | Not built. If the times fall with the commits, the scan meets the first changes last. |
+| Skip each block by its own commit versions | Not built. Of two copies of a row, the scan could meet only the later one, and return it as a change. |
+| **Skip by time, in all parts alike** | Chosen. Copies and ties share their time, so the pages are the same as before. A block with other shipments is decoded, since its bounds span the day. |
+| A sorted copy of the shipment, kept between pages | Not built. Replicas keep no state for a consumer, and it needs memory or disk in proportion to the shipment. |
+
+Erased rows count in the index, so a page that is not full is repeated with eight times the rows. **If the times are equal or random, each block has rows of each page**, and only the last option helps:
+such a page of a shipment of 2 million took 67 times as long as a usual one. An export of as many equal times took 16 times as long, for the same reason.
+
 ## Mirrors
 
 - **A page is one write.** Erasures and `reorder` rows commute with inserts, so the page's order needs no sequence of commits, and a

@@ -56,7 +56,9 @@ StatusOr<std::span<const StampedRow>> RowCursor::ReadNextRows() {
       RETURN_IF_ERROR(AdvanceSection());
       if (section_ == nullptr) return std::span<const StampedRow>();
     }
-    RETURN_IF_ERROR(DecodeBlock(PopFront(remaining_blocks_)));
+    const IndexEntry& block = PopFront(remaining_blocks_);
+    if (filter_ && !filter_(block.bounds)) continue;
+    RETURN_IF_ERROR(DecodeBlock(block));
     const std::vector<StampedRow>& rows = decoded_.rows;
     const auto begin = std::ranges::partition_point(rows, [this](RowView row) {
       return row.GetHash() < hash_range_.first || (after_ && row <= *after_);
@@ -72,7 +74,7 @@ StatusOr<std::span<const StampedRow>> RowCursor::ReadNextRows() {
 
 Status RowCursor::AdvanceSection() {
   ASSIGN_OR_RETURN(section_, sections_.ReadNextSection());
-  if (section_ == nullptr) return OkStatus();
+  if (section_ == nullptr || (filter_ && !filter_(section_->bounds))) return OkStatus();
   ASSIGN_OR_RETURN(blocks_, source_.ReadBlockList(*section_));
   // A scan that resumes within a long timeline decodes one block of each section that it skips.
   if (after_ && section_->bounds.hash_range.last == after_->GetHash()) {

@@ -60,11 +60,13 @@ class SectionCursor {
 // Iterates over the rows within a non-empty hash range that are greater than after, if that is set.
 class RowCursor {
  public:
+  // filter may be null.
   RowCursor(const PageSource& source, HashRange hash_range, std::optional<RowView> after,
-            size_t max_read_size)
+            size_t max_read_size, BoundsFilter filter = nullptr)
       : source_(source),
         hash_range_(hash_range),
         after_(after),
+        filter_(std::move(filter)),
         sections_(source, hash_range),
         prefetcher_(source, max_read_size) {}
 
@@ -79,6 +81,7 @@ class RowCursor {
   const PageSource& source_;
   HashRange hash_range_;
   std::optional<RowView> after_;
+  BoundsFilter filter_;
   SectionCursor sections_;
   BlockPrefetcher prefetcher_;
   BlockReader block_reader_{source_};

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -53,6 +54,9 @@ struct RowBounds {
   }
   bool operator==(const RowBounds&) const = default;
 };
+
+// Returns whether a scan must read the section or the block with these bounds.
+using BoundsFilter = std::function<bool(const RowBounds&)>;
 
 // A block of format 2 begins with the columns that most queries need, so a scan may read only one
 // of its prefixes. They are numbered by size, and this index stands for the whole block.

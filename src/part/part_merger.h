@@ -15,12 +15,13 @@ namespace waybill {
 // Visits the visible rows of parts within hash_range, in row order. If after is set, the scan
 // starts with the first greater row. Blocks. If reading a part fails, failed_part is set to its id.
 // The erased rows go to visit_erased_row instead. Of equal rows, visitor gets the one with the
-// lowest stamp, and on_duplicate the others.
+// lowest stamp, and on_duplicate the others. It omits the blocks that filter rejects.
 using DuplicateVisitor = std::function<void(const StampedRow&)>;
 Status ScanParts(std::span<const VisiblePart> parts, HashRange hash_range,
                  std::optional<RowView> after, RowVisitor visitor, PartId& failed_part,
                  RowVisitor visit_erased_row = kSkipErasedRow,
-                 const DuplicateVisitor& on_duplicate = nullptr);
+                 const DuplicateVisitor& on_duplicate = nullptr,
+                 const BoundsFilter& filter = nullptr);
 
 struct MergeOutputFile {
   PartId id;

@@ -36,9 +36,11 @@ void PrefetchRow(RowView row) {
 // Merges with a tree of losers: replacing the smallest row takes one comparison per level.
 class PartScanner {
  public:
-  PartScanner(std::vector<ScanInput> inputs, std::optional<RowView> after)
+  PartScanner(std::vector<ScanInput> inputs, std::optional<RowView> after,
+              const BoundsFilter& filter)
       : inputs_(std::move(inputs)),
         after_(after),
+        filter_(filter),
         max_read_size_(std::clamp(kTotalReadAheadBytes / inputs_.size(), kMinReadAheadBytes,
                                   kMaxReadAheadBytes)),
         losers_(inputs_.size()) {}
@@ -83,7 +85,7 @@ class PartScanner {
   Status ReadNextRows(ScanInput& input) {
     if (input.state == InputState::kUnopened) {
       input.cursor = std::make_unique<RowCursor>(input.part->GetPageSource(), input.hash_range,
-                                                 after_, max_read_size_);
+                                                 after_, max_read_size_, filter_);
     }
     ASSIGN_OR_RETURN(input.rows, input.cursor->ReadNextRows());
     input.state = input.rows.empty() ? InputState::kFinished : InputState::kReading;
@@ -144,6 +146,7 @@ class PartScanner {
 
   std::vector<ScanInput> inputs_;
   std::optional<RowView> after_;
+  const BoundsFilter& filter_;
   size_t max_read_size_;
   std::vector<Key> losers_;
 };
@@ -152,7 +155,8 @@ class PartScanner {
 
 Status ScanParts(std::span<const VisiblePart> parts, HashRange hash_range,
                  std::optional<RowView> after, RowVisitor visitor, PartId& failed_part,
-                 RowVisitor visit_erased_row, const DuplicateVisitor& on_duplicate) {
+                 RowVisitor visit_erased_row, const DuplicateVisitor& on_duplicate,
+                 const BoundsFilter& filter) {
   // A copy, because the visitor may overwrite the caller's cursor before an input is opened.
   std::string after_bytes;
   if (after) {
@@ -170,7 +174,7 @@ Status ScanParts(std::span<const VisiblePart> parts, HashRange hash_range,
     inputs.push_back({part.get(), may_have_erased_rows ? &erasures : nullptr, range});
   }
   if (inputs.empty()) return OkStatus();
-  return PartScanner(std::move(inputs), after)
+  return PartScanner(std::move(inputs), after, filter)
       .VisitRows(visitor, visit_erased_row, on_duplicate, failed_part);
 }
 

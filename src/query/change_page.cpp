@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "part/part_merger.h"
+#include "query/change_selection.h"
 #include "query/cursor_ties.h"
 #include "query/timeline_position.h"
 
@@ -12,6 +13,7 @@ namespace {
 
 // Bounds the work of a page whose parts have mostly older or erased rows.
 constexpr size_t kMaxExaminedBytes = 32 * kMiB;
+constexpr uint64_t kSelectionGrowthFactor = 8;
 
 struct ChangeKey {
   bool IsTieOf(const ChangeKey& other) const {
@@ -159,15 +161,48 @@ class ChangeCollector {
   TieCrossingDetector tie_detector_;
 };
 
+// selection, which may be null, is of the scan's first hash. If it has a last key, the page ends
+// there at the latest.
+StatusOr<ChangePage> CollectChanges(const ChangeScan& scan, const ChangeSelection* selection,
+                                    PartId& failed_part) {
+  HashRange hash_range = scan.rows.hash_range;
+  BoundsFilter filter;
+  std::optional<ChangeKeyPrefix> last_key;
+  if (selection != nullptr) {
+    last_key = selection->last_key;
+    if (last_key) hash_range.last = hash_range.first;
+    filter = [&](const RowBounds& bounds) {
+      return std::min(bounds.hash_range.last, hash_range.last) > hash_range.first ||
+             selection->OverlapsTimes(bounds.time_range);
+    };
+  }
+  ChangeCollector collector(scan);
+  const auto add_row = [&](const StampedRow& row) {
+    return (last_key && ChangeKeyPrefix(row.stamp.commit_version, row.GetTime()) > *last_key) ||
+           collector.AddRow(row);
+  };
+  const auto examine_row = [&collector](RowView row) { return collector.ExamineRow(row); };
+  RETURN_IF_ERROR(ScanParts(scan.rows.parts, hash_range, std::nullopt, add_row, failed_part,
+                            examine_row, nullptr, filter));
+  return collector.FinishPage();
+}
+
 }  // namespace
 
 StatusOr<ChangePage> ReadChangePage(const ChangeScan& scan, PartId& failed_part) {
-  ChangeCollector collector(scan);
-  const auto add_row = [&collector](const StampedRow& row) { return collector.AddRow(row); };
-  const auto examine_row = [&collector](RowView row) { return collector.ExamineRow(row); };
-  RETURN_IF_ERROR(ScanParts(scan.rows.parts, scan.rows.hash_range, std::nullopt, add_row,
-                            failed_part, examine_row));
-  return collector.FinishPage();
+  if (!scan.after) return CollectChanges(scan, nullptr, failed_part);
+  ChangeSelectionRequest request{
+      .hash = scan.rows.hash_range.first,
+      .commit_versions = scan.commit_versions,
+      .first_key = {scan.after->commit_version(), scan.after->position().time_us()},
+      .row_count = std::max<uint64_t>(scan.max_row_count, 1)};
+  // The index also counts the erased and the expired rows, so a selection may not fill the page.
+  for (;; request.row_count *= kSelectionGrowthFactor) {
+    ASSIGN_OR_RETURN(const ChangeSelection selection,
+                     SelectChanges(scan.rows.parts, request, failed_part));
+    ASSIGN_OR_RETURN(ChangePage page, CollectChanges(scan, &selection, failed_part));
+    if (!selection.last_key || page.next_after) return page;
+  }
 }
 
 }  // namespace waybill
