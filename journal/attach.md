@@ -25,7 +25,8 @@ A lost attach can win later, because a merge may cut the overlapping entry by da
 copy. A notice from the sender can be lost with the sender. Instead the commit is valid for 1,024 log records, and each
 request to a holder renews that lease.
 
-A resumed restore cannot tell its predecessor's parts from others, so it inserts the rest of that day. A backup lists the
+The sender [pauses the writer](bugs/attach-quarantines-parts-in-flight.md) around the commit. A resumed restore
+[recognizes its predecessor's parts](bugs/resumed-restore-inserts-its-day.md) by their digests. A backup lists the
 parts that span days last, since each would occupy them all.
 
 ## The copy

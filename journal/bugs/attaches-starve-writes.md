@@ -6,4 +6,4 @@
 - **Fix:** If a part has arrived since the previous attach was sent, the next waits for an insert, for at most 750 ms. In one run of that case, the
   slowest of 1,751 writes took 0.175 s.
 - **Test:** `SlowCommitAttachTest`. Without the fix, 32 to 46 attaches commit in a row.
-- **Cost:** That restore took 70 s instead of about 25 s. A restore without writes beside it does not wait. The parts in flight still go to the quarantine.
+- **Cost:** That restore took 70 s instead of about 25 s. A restore without writes beside it does not wait. The parts in flight [went to the quarantine](attach-quarantines-parts-in-flight.md).

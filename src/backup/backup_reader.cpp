@@ -47,6 +47,16 @@ StatusOr<RestoreBatch> BackupReader::ReadBatch(const RestoreBatchLimits& limits)
   return batch;
 }
 
+StatusOr<std::vector<PartInfo>> BackupReader::ListWholeParts() {
+  std::vector<PartInfo> parts;
+  for (std::vector<Status> file_errors;; position_.set_entry_index(position_.entry_index() + 1)) {
+    ASSIGN_OR_RETURN(const std::optional<BackupEntry> next, FindNextEntry(file_errors));
+    if (!next) return parts;
+    const BackupEntry unclipped = GetEntry(*manifest_, int(position_.entry_index()));
+    if (unclipped.entry.KeepsAllRows(unclipped.cutoff_us)) parts.push_back(unclipped.entry.part);
+  }
+}
+
 Status BackupReader::OpenNextPart(const RestoreBatchLimits& limits, RestoreBatch& batch) {
   const auto open_part = [this](const BackupEntry& next) {
     part_.emplace(directory_, next);

@@ -41,6 +41,9 @@ class BackupReader {
                RestoreSelection selection = {});
 
   StatusOr<RestoreBatch> ReadBatch(const RestoreBatchLimits& limits);
+  // Returns the parts from the reader's position on of which the backup has every row, also outside
+  // the hash range. It leaves the reader at the end, and skips damaged manifests.
+  StatusOr<std::vector<PartInfo>> ListWholeParts();
   // The next batches have the rows of entries, and no position before their end.
   void ReturnEntries(const std::vector<BackupEntry>& entries) {
     returned_entries_.insert(returned_entries_.end(), entries.begin(), entries.end());

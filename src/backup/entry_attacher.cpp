@@ -3,7 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-
+#include <map>
 #include <utility>
 
 #include "common/log.h"
@@ -58,6 +58,25 @@ bool EntryAttacher::HasMissedErasure() const {
   });
 }
 
+// Such a part shares no row with the backup's other entries. Its own entry may follow the
+// checkpoint, and is then inserted, which counts its rows.
+void EntryAttacher::FindAttachedParts(const std::vector<PartInfo>& backup_parts) {
+  const auto replica = FindReplica();
+  if (!replica.ok()) return;
+  std::map<ContentKey, TimeRange> backup_times;
+  for (const PartInfo& part : backup_parts) backup_times[GetContentKey(part)] = part.time_range;
+  for (const auto& [id, entry] : (*replica)->GetState().GetManifest().GetEntries()) {
+    const auto match = backup_times.find(GetContentKey(entry.part));
+    if (match == backup_times.end() || match->second != entry.part.time_range ||
+        entry.insert_versions.first <= request_.start_version() ||
+        entry.level < kAttachedPartLevel) {
+      continue;
+    }
+    source_->occupied.AddAttachedPart(id);
+    attached_keys_->insert(match->first);
+  }
+}
+
 EntryPredicate EntryAttacher::MakePredicate() {
   const auto replica = FindReplica();
   if (!replica.ok() || !context_.node.topology->HasFeature(kAttachFeature)) return nullptr;
@@ -65,10 +84,11 @@ EntryPredicate EntryAttacher::MakePredicate() {
     update_time_ = now;
     source_->occupied.Update((*replica)->GetState().GetManifest());
   }
-  return [occupied = source_->occupied](const ManifestEntry& entry) {
-    return !HasErasureRows(entry.part) &&
-           !occupied.Overlaps(entry.visible_range, entry.part.time_range);
-  };
+  return
+      [occupied = source_->occupied, attached_keys = attached_keys_](const ManifestEntry& entry) {
+        return !HasErasureRows(entry.part) && !attached_keys->contains(GetContentKey(entry.part)) &&
+               !occupied.Overlaps(entry.visible_range, entry.part.time_range);
+      };
 }
 
 Task<std::vector<BackupEntry>> EntryAttacher::AttachEntries(std::vector<BackupEntry> entries) {

@@ -3,6 +3,8 @@
 #include <deque>
 #include <list>
 #include <memory>
+#include <set>
+#include <utility>
 #include <vector>
 
 #include "backup/backup_reader.h"
@@ -20,6 +22,9 @@ class EntryAttacher {
                 RestoreRules rules);
   ~EntryAttacher();
 
+  // Finds the parts that an earlier task of the restore has attached, so that they do not occupy
+  // their times. Call it before MakePredicate, with BackupReader::ListWholeParts.
+  void FindAttachedParts(const std::vector<PartInfo>& backup_parts);
   // Returns RestoreBatchLimits::should_attach for the shard's current manifest.
   EntryPredicate MakePredicate();
   // Returns the entries that must be inserted instead. No row may be in flight meanwhile.
@@ -28,6 +33,12 @@ class EntryAttacher {
   bool HasUnknownOutcome() const { return has_unknown_outcome_; }
 
  private:
+  // A row count and a row digest. An attach gives a part a new id and a new checksum.
+  using ContentKey = std::pair<uint64_t, uint64_t>;
+  static ContentKey GetContentKey(const PartInfo& part) {
+    return {part.row_count, part.row_digest};
+  }
+
   // An entry that is being attached, without the rows that the erasures up to a version cover.
   struct Copy {
     HashRange hash_range;
@@ -54,6 +65,9 @@ class EntryAttacher {
   bool had_complete_counts_ = false;          // Before AttachEntries.
   bool has_unknown_outcome_ = false;
   std::list<Copy> copies_;
+  // Of the parts that FindAttachedParts has found. A worker thread reads it.
+  const std::shared_ptr<std::set<ContentKey>> attached_keys_ =
+      std::make_shared<std::set<ContentKey>>();
 };
 
 }  // namespace waybill

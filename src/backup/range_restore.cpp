@@ -69,6 +69,7 @@ class RangeRestore {
     tie_reader_ = context_.worker.MakeShared<BackupTieReader>(context_.directory, context_.name,
                                                               backup.descriptor);
     attacher_.emplace(context_, request_, RestoreRules{origin_, erasures});
+    if (!request_.is_first_attempt()) CO_RETURN_IF_ERROR(co_await FindAttachedParts(backup));
     for (TimePoint checkpoint_time = clock_.GetTime() + kCheckpointInterval;;) {
       const RestoreBatchLimits limits{.byte_count = GetLimits().batch_byte_count,
                                       .should_end_with_part = clock_.GetTime() >= checkpoint_time,
@@ -135,6 +136,17 @@ class RangeRestore {
     for (const auto& [id, entry] : state->GetManifest().GetEntries()) {
       if (entry.insert_versions.first <= start_version_) earlier_entries_.push_back(entry);
     }
+    co_return OkStatus();
+  }
+
+  Task<Status> FindAttachedParts(const LoadedBackup& backup) {
+    const auto reader = context_.worker.MakeShared<BackupReader>(context_.directory, context_.name,
+                                                                 backup.descriptor, hash_range_,
+                                                                 proto::RestorePosition());
+    CO_ASSIGN_OR_RETURN(
+        const std::vector<PartInfo> parts,
+        co_await context_.worker.RunJob([reader] { return reader->ListWholeParts(); }));
+    attacher_->FindAttachedParts(parts);
     co_return OkStatus();
   }
 

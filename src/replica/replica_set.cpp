@@ -258,7 +258,9 @@ Task<StatusOr<proto::PauseCommitsResponse>> ReplicaSet::HandlePauseCommits(
     proto::PauseCommitsRequest request) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Replica> replica, FindReplica(request.shard_id()));
   co_await replica->PauseCommits(request.should_resume());
-  co_return proto::PauseCommitsResponse();
+  proto::PauseCommitsResponse response;
+  response.set_has_waiting_writes(replica->GetWriteQueueBytes() > 0);
+  co_return response;
 }
 
 Task<StatusOr<proto::AnnounceTopologyResponse>> ReplicaSet::HandleAnnouncement(LogIndex version) {

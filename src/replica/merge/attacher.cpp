@@ -20,6 +20,7 @@ constexpr Duration kMinTransferTimeout = 10s;
 constexpr uint64_t kTransferTimeFactor = 16;
 // For the attaches that wait behind each other, all of which must fit into the lease.
 constexpr Duration kMaxYieldDuration = 750ms;
+constexpr Duration kPauseTimeout = 500ms;
 constexpr Duration kJournalSyncTimeout = 10s;
 
 }  // namespace
@@ -45,8 +46,10 @@ Task<> Attacher::RunAttach(std::shared_ptr<AttachSource> source, StagedParts sta
     while (source->is_committing) co_await source->commit_ended.Wait();
     source->is_committing = true;
     co_await YieldToWriter(*source);
+    const NodeId writer_id = co_await PauseWriter();
     source->last_commit_time = context_.GetTime();
     outcome = co_await CommitParts(*source, staged, *std::move(commit));
+    if (writer_id != 0) co_await ResumeWriter(writer_id);
     source->is_committing = false;
     source->commit_ended.NotifyAll();
   }
@@ -106,13 +109,41 @@ Task<StatusOr<proto::CommitRequest>> Attacher::CollectHolders(const AttachSource
   }
 }
 
-// An attach replaces the head, so the insert in flight loses. Its writer needs a sync and a commit
-// without another attach.
+// The writes that have waited for an attach need a sync and a commit without another one.
 Task<> Attacher::YieldToWriter(const AttachSource& source) {
   if (peers_.GetLastWriteTime() < source.last_commit_time) co_return;
   co_await state_.GetChangeSignal().WaitUntil(
       context_.runtime.clock, context_.GetTime() + kMaxYieldDuration,
       [this] { return state_.GetManifest().GetHead().GetCreator() != 0 || state_.IsRetired(); });
+}
+
+// An attach replaces the head, so an insert part in flight would lose and be quarantined.
+Task<NodeId> Attacher::PauseWriter() {
+  const NodeId writer_id = peers_.ChooseWriter();
+  const proto::Process* const writer = context_.topology->FindProcess(writer_id);
+  // Without has_waiting_writes, consecutive pauses would starve the writer.
+  if (writer == nullptr || writer->binary_version().starts_with("4.0.")) co_return 0;
+  (co_await SendPauseRequest(writer_id, /*should_resume=*/false)).IgnoreError();
+  co_return writer_id;
+}
+
+Task<> Attacher::ResumeWriter(NodeId writer_id) {
+  const auto response = co_await SendPauseRequest(writer_id, /*should_resume=*/true);
+  // The next attach then yields to them.
+  if (!response.ok() || response->has_waiting_writes()) peers_.RecordWrite();
+}
+
+Task<StatusOr<proto::PauseCommitsResponse>> Attacher::SendPauseRequest(NodeId writer_id,
+                                                                       bool should_resume) {
+  const proto::Process* const writer = context_.topology->FindProcess(writer_id);
+  if (writer == nullptr || writer->rpc_address().empty()) {
+    co_return MakeError(StatusCode::kUnavailable, "node {} has no address", writer_id);
+  }
+  proto::PauseCommitsRequest request;
+  request.set_shard_id(state_.GetShardId());
+  request.set_should_resume(should_resume);
+  co_return co_await context_.rpc.Call(kPauseCommitsMethod, {writer->rpc_address(), writer_id},
+                                       request, kPauseTimeout);
 }
 
 Task<Attacher::Result> Attacher::CommitParts(AttachSource& source, const StagedParts& staged,

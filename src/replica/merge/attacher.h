@@ -55,6 +55,11 @@ class Attacher {
   Task<StatusOr<proto::CommitRequest>> CollectHolders(const AttachSource& source,
                                                       const std::vector<PartInfo>& parts);
   Task<> YieldToWriter(const AttachSource& source);
+  // Returns the writer that it has asked to pause, or 0.
+  Task<NodeId> PauseWriter();
+  Task<> ResumeWriter(NodeId writer_id);
+  Task<StatusOr<proto::PauseCommitsResponse>> SendPauseRequest(NodeId writer_id,
+                                                               bool should_resume);
   Task<Result> CommitParts(AttachSource& source, const StagedParts& staged,
                            proto::CommitRequest commit);
   // Succeeds once two journals have the attaches of the current version.

@@ -7,6 +7,7 @@
 #include "manifest/log_record.h"
 #include "part/part_writer.h"
 #include "part/row_order.h"
+#include "simulation/cluster/disk_inspector.h"
 #include "simulation/recovery_tests/operation_fixture.h"
 #include "storage/layout.h"
 #include "storage/manifest_journal.h"
@@ -255,6 +256,9 @@ class AttachTest : public OperationFixture {
 TEST_P(AttachTest, AttachesEveryPartBesideWritesOfOtherTimes) {
   EXPECT_EQ(RunRestore().inserted_count(), kRowCount);
   EXPECT_EQ(attached_row_count_, kRowCount);
+  for (Server* node : cluster_.GetNodes()) {
+    EXPECT_THAT(FindQuarantinedParts(node->process.GetDisk()), testing::IsEmpty());
+  }
 }
 
 TEST_P(AttachTest, StoresEachEventOnceBesideResends) {
@@ -335,6 +339,33 @@ TEST_P(UnmergedAttachTest, TwoJournalsHaveEveryAttachOfAFinishedRestore) {
   EXPECT_GE(witness_count, 2) << "an attach is not durable";
 }
 
+// No merge or rewrite changes which rows share a part.
+class ResumedAttachTest : public AttachTest {
+ protected:
+  ResumedAttachTest()
+      : AttachTest([](Scenario& scenario) {
+          DisableTierMerges(scenario);
+          scenario.node.replica.merge.target_part_bytes = 128 * kMiB;
+        }) {}
+
+  Task<> CrashNodesAfter(uint64_t attached_part_count) {
+    while (attached_row_count_ < attached_part_count * kRowsPerPart) {
+      co_await SleepFor(cluster_.GetClientClock(), 50us);
+    }
+    for (Server* node : ListReplicas(0)) {
+      world_.ScheduleAfter({}, [node] { node->process.LosePower(); });
+    }
+  }
+};
+
+// The crash interrupts a day, before or after a checkpoint.
+TEST_P(ResumedAttachTest, AttachesTheRestOfTheDay) {
+  StopLoad();
+  faults_.Spawn(CrashNodesAfter(1 + 4 * kPartsPerDay * (GetParam() - 1)));
+  EXPECT_EQ(RunRestore().inserted_count(), kRowCount);
+  EXPECT_EQ(attached_row_count_, kRowCount);
+}
+
 class PlantedDuplicatesTest : public AttachTest {
  protected:
   PlantedDuplicatesTest() : AttachTest(DisableTierMerges, /*should_plant_duplicates=*/true) {}
@@ -352,6 +383,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, AttachTest, testing::Range<uint64_t>(1, 9));
 INSTANTIATE_TEST_SUITE_P(Seeds, AttachBesideMergesTest, testing::Range<uint64_t>(1, 7));
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowCommitAttachTest, testing::Range<uint64_t>(1, 5));
 INSTANTIATE_TEST_SUITE_P(Seeds, UnmergedAttachTest, testing::Range<uint64_t>(1, 5));
+INSTANTIATE_TEST_SUITE_P(Seeds, ResumedAttachTest, testing::Range<uint64_t>(1, 7));
 INSTANTIATE_TEST_SUITE_P(Seeds, PlantedDuplicatesTest, testing::Range<uint64_t>(1, 5));
 
 }  // namespace

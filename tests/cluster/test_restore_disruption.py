@@ -1,4 +1,6 @@
-"""Open bugs of restores that attach parts. See docs/known-issues.md."""
+"""Restores that attach parts, beside writes and after a crash."""
+
+import pytest
 
 from harness.cluster import reserve_cluster
 from harness.disk_faults import read_quarantine_digests
@@ -13,6 +15,8 @@ from harness.operations import (
 )
 from harness.single_shard import NODE_NAMES
 from harness.waiting import wait_until
+
+pytestmark = pytest.mark.soak
 
 PART_COUNT = 7  # Below the fan-in of a merge.
 ATTACHED_LEVEL = 2
@@ -29,7 +33,6 @@ def create_backup(tmp_path):
     return tmp_path / "backups"
 
 
-@mark_known_issue("an attach replaces the head, so the parts in flight lose their commit")
 def test_restore_beside_writes_quarantines_nothing(new_cluster, tmp_path):
     directory = create_backup(tmp_path)
     new_cluster.bring_up("--shards", 1)
@@ -37,21 +40,33 @@ def test_restore_beside_writes_quarantines_nothing(new_cluster, tmp_path):
         load.wait_for_acknowledgements()
         run_operation(new_cluster, "restore", directory)
         load.wait_for_acknowledgements()
-    with expect_known_issue():
-        for name in NODE_NAMES:
-            assert not read_quarantine_digests(new_cluster.get_data_directory(name))
+    for name in NODE_NAMES:
+        assert not read_quarantine_digests(new_cluster.get_data_directory(name))
 
 
-@mark_known_issue("a resumed restore takes its predecessor's parts for another source's")
-def test_resumed_restore_attaches_the_rest_of_the_day(new_cluster, tmp_path):
-    cluster, directory = new_cluster, create_backup(tmp_path)
-    cluster.bring_up("--shards", 1)
+def run_interrupted_restore(cluster, directory):
+    """Return the lowest level of the first shard's parts afterwards."""
+    node_names = list(cluster.list_processes("node"))
     with limit_transfers(cluster, "8MiB/s"):
         operation_id = submit_operation(cluster, "restore", directory)
         wait_until(lambda: cluster.list_parts(0), "an attached part")
-        cluster.kill_processes(*NODE_NAMES)
-        cluster.start_processes(*NODE_NAMES)
+        cluster.kill_processes(*node_names)
+        cluster.start_processes(*node_names)
         cluster.wait_until_healthy()
     wait_for_operation(cluster, operation_id)
+    return min(part["level"] for part in cluster.list_parts(0))
+
+
+def test_resumed_restore_attaches_the_rest_of_the_day(new_cluster, tmp_path):
+    directory = create_backup(tmp_path)
+    new_cluster.bring_up("--shards", 1)
+    assert run_interrupted_restore(new_cluster, directory) >= ATTACHED_LEVEL
+
+
+@mark_known_issue("a resumed restore recognizes a part by its digest, which a rewrite changes")
+def test_resumed_restore_attaches_beside_a_rewritten_part(new_cluster, tmp_path):
+    directory = create_backup(tmp_path)
+    new_cluster.bring_up("--shards", 2)
+    min_level = run_interrupted_restore(new_cluster, directory)
     with expect_known_issue():
-        assert min(part["level"] for part in cluster.list_parts(0)) >= ATTACHED_LEVEL
+        assert min_level >= ATTACHED_LEVEL
