@@ -121,4 +121,14 @@ Both still saturated their two CPUs, which restart nodes about ten times as fast
 
 ## Seeding on a shared disk
 
-Not changed, and not run again: other benchmarks were using the only disk. [The last trace](large-replica.md#the-seed) has etcd's syncs waiting behind the copies.
+[The last trace](large-replica.md#the-seed) has etcd's syncs waiting behind the copies. The pacer watched only its own node's syncs and lookups, and a recipient that serves nothing is not paced.
+It now watches the commits too.
+
+| option | outcome |
+|---|---|
+| **The writer sends the latency of its last call to the coordinator with the next part** | Chosen. Every donor gets it, whichever machine is slow. It is an optional field. |
+| Each replica times an insert part from its sync to its listing | Not built. A follower learns of a commit from the next part or heartbeat, so at a low rate that measures the rate. |
+| Pacing every recipient by its own syncs | Not built. A seeding node has no steady value, and etcd's disk may be a third machine's. |
+
+In the simulator a seed falls from 768 to 12 KiB/s while the log is slow, and returns to 688. In the model of `TransferPacerTest`, a disk of 50 MiB/s is overloaded for under a fifth of the time.
+**The case of 20 GB on a real disk was not run again**, because other work was using the only one. The floor of 16 MiB/s for each donor remains.

@@ -51,14 +51,14 @@ IndexUpdater::IndexUpdater(NodeContext& context, IndexBuildResources& resources,
 }
 
 // The transfers' pacer protects the disk. A max_transfer_rate below its default floor is meant for
-// copies. The charge shrinks with it, so that one step of a build does not delay them for seconds.
+// copies. The charge shrinks with it, so that a build keeps that floor.
 Task<> IndexUpdater::PaceBuild(uint64_t cost) {
   resources_.cpu_pacer.AddCpuTime(Duration(1ms) * int64_t(cost) / int64_t{kCostPerMillisecond});
   const uint64_t default_min_rate = Settings().min_transfer_bytes_per_second;
   const uint64_t max_rate =
       FromProto(context_.topology->GetMessage().settings()).max_transfer_bytes_per_second;
-  co_await context_.transfers->GetPacer().WaitForBytes(cost * std::min(max_rate, default_min_rate) /
-                                                       default_min_rate);
+  co_await context_.transfers->GetPacer().WaitForBytes(
+      cost * std::min(max_rate, default_min_rate) / default_min_rate, PacedWork::kIndexBuild);
   if (co_await resources_.cpu_pacer.WaitForStart(/*deadline=*/context_.GetTime())) co_return;
   co_await resources_.cpu_pacer.WaitForStart();
   context_.index_resume_time = context_.GetTime();

@@ -14,8 +14,8 @@ using Seconds = std::chrono::duration<double>;
 constexpr size_t kWindowSampleCount = 128;
 constexpr size_t kMaxWindowCount = 16;
 constexpr size_t kSamplesPerSlowSample = 100;
-// The steady p99 until a window is complete.
-constexpr Duration kDefaultSteadyLatency = 4ms;
+// High, because a commit's steady latency depends on the distances and on the shard count.
+constexpr Duration kDefaultCommitP99 = 100ms;
 
 constexpr Duration kLoopSampleDelay = 2ms;
 // Each sample costs a wake-up, so a node takes few while it sends no bulk chunks.
@@ -65,7 +65,7 @@ void LatencyMonitor::AddSample(Duration latency, bool is_steady) {
 // The upper quartile of the windows. With one p99 over all samples, a single stall, such as that of
 // a start-up, would raise the limit until it had left the history.
 Duration LatencyMonitor::EstimateSteadyP99() const {
-  if (window_p99s_.empty()) return kDefaultSteadyLatency;
+  if (window_p99s_.empty()) return default_p99_;
   return SelectGreatest({window_p99s_.begin(), window_p99s_.end()}, (window_p99s_.size() + 1) / 4);
 }
 
@@ -80,6 +80,7 @@ TransferPacer::TransferPacer(Clock& clock, const SharedTopology& topology)
       topology_(topology),
       lookups_(1.25, 1ms),
       syncs_(1.5, 2ms),
+      commits_(1.5, 5ms, kDefaultCommitP99),
       loop_delays_(1.25, 500us) {}
 
 void TransferPacer::RecordLookup(Duration latency) {
@@ -107,33 +108,34 @@ Task<> TransferPacer::SampleLoopDelay() {
   loop_delays_.AddSample(clock_.GetTime() - deadline, IsSteady());
 }
 
-Task<bool> TransferPacer::AcquireBytes(uint64_t byte_count, TimePoint deadline) {
-  const auto waiter = waiters_.emplace(waiters_.end());
-  const absl::Cleanup remove_waiter = [this, waiter] {
-    waiters_.erase(waiter);
-    if (!waiters_.empty()) waiters_.front().NotifyAll();
+Task<bool> TransferPacer::AcquireBytes(uint64_t byte_count, TimePoint deadline, PacedWork work) {
+  Bucket& bucket = buckets_[size_t(work)];
+  const auto waiter = bucket.waiters.emplace(bucket.waiters.end());
+  const absl::Cleanup remove_waiter = [&bucket, waiter] {
+    bucket.waiters.erase(waiter);
+    if (!bucket.waiters.empty()) bucket.waiters.front().NotifyAll();
   };
   while (true) {
     const TimePoint now = clock_.GetTime();
     UpdateBalance(now);
-    const bool is_first = waiter == waiters_.begin();
-    if (is_first && balance_ >= 0) break;
+    const bool is_first = waiter == bucket.waiters.begin();
+    if (is_first && bucket.balance >= 0) break;
     if (now >= deadline) co_return false;
     has_delayed_chunk_ = true;
     TimePoint wake_time = deadline;
     if (is_first) {
       wake_time = std::min({deadline, adjustment_time_ + kAdjustmentInterval,
-                            now + std::chrono::ceil<Duration>(Seconds(-balance_ / rate_))});
+                            now + std::chrono::ceil<Duration>(Seconds(-bucket.balance / rate_))});
     }
     co_await waiter->WaitUntil(clock_, wake_time);
   }
-  balance_ -= double(byte_count);
+  bucket.balance -= double(byte_count);
   co_return true;
 }
 
-Task<> TransferPacer::WaitForBytes(uint64_t byte_count) {
+Task<> TransferPacer::WaitForBytes(uint64_t byte_count, PacedWork work) {
   for (bool is_acquired = false; !is_acquired;) {
-    is_acquired = co_await AcquireBytes(byte_count, clock_.GetTime() + 1h);
+    is_acquired = co_await AcquireBytes(byte_count, clock_.GetTime() + 1h, work);
   }
 }
 
@@ -146,8 +148,10 @@ bool TransferPacer::IsSteady() const {
 
 void TransferPacer::UpdateBalance(TimePoint now) {
   if (rate_ > 0) {
-    balance_ = std::min(balance_ + rate_ * Seconds(now - update_time_).count(),
-                        rate_ * kBurstDuration.count());
+    for (Bucket& bucket : buckets_) {
+      bucket.balance = std::min(bucket.balance + rate_ * Seconds(now - update_time_).count(),
+                                rate_ * kBurstDuration.count());
+    }
   }
   if (adjustment_time_ <= now - kAdjustmentInterval) AdjustRate(now);
   update_time_ = now;
@@ -160,9 +164,11 @@ void TransferPacer::AdjustRate(TimePoint now) {
   const bool has_requests = lookups_.HasSamples() || syncs_.HasSamples();
   const double slow_lookup_share = lookups_.FinishInterval();
   const double slow_sync_share = syncs_.FinishInterval();
+  const double slow_commit_share = commits_.FinishInterval();
   const double slow_timer_share = loop_delays_.FinishInterval();
-  const double slow_share =
-      std::max({slow_lookup_share, should_ignore_syncs_ ? 0 : slow_sync_share, slow_timer_share});
+  const double slow_share = std::max(
+      {slow_lookup_share, should_ignore_syncs_ ? 0 : std::max(slow_sync_share, slow_commit_share),
+       slow_timer_share});
   if (IsIdle(now)) {
     adaptive_rate_ = kInitialRate;
     increment_share_ = 1;
@@ -175,7 +181,7 @@ void TransferPacer::AdjustRate(TimePoint now) {
       // The cause may be the node's own load, which the steady latencies do not reflect yet.
       if (now - probe_end_time_ >= kMinProbeInterval) {
         probe_end_time_ = now + kProbeSettlingDuration + kProbeSamplingDuration;
-        for (auto* monitor : {&lookups_, &syncs_, &loop_delays_})
+        for (auto* monitor : {&lookups_, &syncs_, &commits_, &loop_delays_})
           monitor->MarkSteadyValueOutdated();
       }
     } else if (has_delayed_chunk_ && !has_requests) {
@@ -193,6 +199,7 @@ void TransferPacer::AdjustRate(TimePoint now) {
   LogDebug("adjusted the bulk transfer rate", {{"bytes_per_second", uint64_t(rate_)},
                                                {"slow_lookup_share", slow_lookup_share},
                                                {"slow_sync_share", slow_sync_share},
+                                               {"slow_commit_share", slow_commit_share},
                                                {"slow_timer_share", slow_timer_share}});
 }
 

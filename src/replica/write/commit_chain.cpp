@@ -1,6 +1,7 @@
 #include "replica/write/commit_chain.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "part/row_order.h"
 
@@ -82,11 +83,13 @@ Task<Status> CommitChain::TryCommit(LinkHandle link) {
   receipts_.AddPart(link->identity.id, link->receipts);
   HolderPoll poll(context_.runtime.clock, votes_);
   poll.AddVote(peers_.MakeOwnVote(StorePart(link->part, link->head_version)));
+  const Duration commit_latency = std::exchange(unreported_latency_, {});
   for (Peer* peer : peers_.GetPeers()) {
     if (!peers_.ShouldSendParts(*peer)) continue;
     proto::ReplicateRequest request;
     request.mutable_part()->assign(link->part->GetMemoryBytes());
     request.set_expected_head_version(link->head_version);
+    request.set_commit_latency_us(commit_latency / 1us);
     for (const auto& [write_id, inserted_count] : link->receipts) {
       proto::WriteReceipt& receipt = *request.add_receipts();
       receipt.set_write_id(write_id);
@@ -141,7 +144,11 @@ Task<StatusOr<proto::CommitOutcome>> CommitChain::SendCommit(proto::CommitReques
                  kMinHedgeDelay, kMaxHedgeDelay);
   const auto outcome = co_await session_.SendCommit(state_, std::move(request), route);
   const TimePoint now = context_.GetTime();
-  if (outcome.ok()) commit_latency_.AddSample(send_time, now);
+  if (outcome.ok()) {
+    commit_latency_.AddSample(send_time, now);
+    unreported_latency_ = now - send_time;
+    context_.transfers->GetPacer().RecordCommit(unreported_latency_);
+  }
   if (route.relay_node_id != 0 && now - send_time >= route.hedge_delay) {
     direct_end_time_ = now + kDirectCommitDuration;
   }

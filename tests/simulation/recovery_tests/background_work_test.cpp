@@ -1,4 +1,5 @@
-// Index builds and feed consumers on nodes that are short of CPU time. All durations are simulated.
+// Index builds and feed consumers on nodes that are short of CPU time, and seeding beside a slow
+// log. All durations are simulated.
 #include <ranges>
 
 #include "query/index_status_method.h"
@@ -164,7 +165,78 @@ TEST_P(BackgroundWorkTest, ConsumerGetsItsPageAtTheDeadline) {
   EXPECT_GE(CountPages(8, /*deadline=*/TimePoint::min()), 2 * paced_count);
 }
 
+class SeedingBesideLogTest : public OperationFixture {
+ protected:
+  SeedingBesideLogTest()
+      : OperationFixture([](Scenario& scenario) {
+          scenario.node.store = {};
+          scenario.node.replica = {};
+          scenario.node.replica.fetch_chunk_bytes = 16 * kKiB;
+          scenario.log = {};
+        }) {}
+
+  // Random bytes, which no merge compresses.
+  void WriteMebibyte() {
+    std::string rows;
+    while (rows.size() < kMiB) {
+      std::string event_id;
+      while (event_id.size() < 1000) event_id += fmt::to_string(world_.GetRandom().DrawBits());
+      AppendRow({.shipment_id = event_id.substr(0, 20),
+                 .time_us = kSimulatedEpochUs - kMicrosecondsPerDay,
+                 .presence_mask = GetStringFieldBit(0),
+                 .strings = {event_id}},
+                rows);
+    }
+    for (const RowView row : SplitRows(rows)) sent_rows_.emplace(row.GetBytes());
+    const auto result = world_.RunTask(SimulatedCluster::CallNode<WriteResult>(
+        DrawRunningNode(), [rows](NodeProgram& program) { return program.WriteRows(rows); }));
+    ASSERT_TRUE(result && result->error.ok());
+  }
+
+  Task<> StartReplacement(const Server& node) { EXPECT_EQ(co_await ReplaceNode(node), OkStatus()); }
+
+  // In bytes a second, once the donors' rates have settled.
+  uint64_t MeasureCopyRate() {
+    RunFor(4s);
+    const uint64_t earlier_byte_count = CountCopiedBytes();
+    RunFor(4s);
+    return (CountCopiedBytes() - earlier_byte_count) / 4;
+  }
+
+ private:
+  uint64_t CountCopiedBytes() {
+    uint64_t byte_count = 0;
+    for (const auto status = world_.RunTask(FetchStatus()); const auto& node : status.nodes()) {
+      for (const auto& report : node.reports()) byte_count += report.copied_byte_count();
+    }
+    return byte_count;
+  }
+};
+
+// etcd may share a disk with the recipient, which neither the donors' syncs nor their lookups show.
+TEST_P(SeedingBesideLogTest, SeedingYieldsToSlowCommits) {
+  proto::UpdateSettingsRequest request;
+  request.mutable_changes()->set_min_transfer_bytes_per_second(4 * kKiB);
+  request.mutable_changes()->set_max_transfer_bytes_per_second(256 * kKiB);
+  ASSERT_EQ(world_.RunTask(coordinators_.Call(kUpdateSettingsMethod, request)).status(),
+            OkStatus());
+  for (int count = 0; count < 48; ++count) WriteMebibyte();
+  RunFor(20s);
+  const Server& replaced_node = *ListReplicas(0).back();
+  TaskScope replacement;
+  replacement.Spawn(StartReplacement(replaced_node));
+  const uint64_t normal_rate = MeasureCopyRate();
+  const DurationRange normal_latency = std::exchange(log_store_.GetOptions().latency, {20ms, 30ms});
+  const uint64_t slow_rate = MeasureCopyRate();
+  log_store_.GetOptions().latency = normal_latency;
+  const uint64_t later_rate = MeasureCopyRate();
+  fmt::print("normal_rate={} slow_rate={} later_rate={}\n", normal_rate, slow_rate, later_rate);
+  EXPECT_LT(slow_rate, normal_rate / 4);
+  EXPECT_GT(later_rate, 2 * slow_rate);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, BackgroundWorkTest, testing::Values(1));
+INSTANTIATE_TEST_SUITE_P(Seeds, SeedingBesideLogTest, testing::Values(1));
 
 }  // namespace
 }  // namespace waybill

@@ -33,11 +33,14 @@ class TransferPacerTest : public testing::Test {
     while (true) {
       const uint64_t previous_byte_count = sent_byte_count_;
       co_await SleepFor(clock_, 20ms);
-      const bool is_overloaded = (sent_byte_count_ - previous_byte_count) * 50 > disk_rate_;
-      overloaded_duration_ += is_overloaded ? 20ms : 0ms;
+      const uint64_t rate = (sent_byte_count_ - previous_byte_count) * 50;
+      const bool is_overloaded = rate > disk_rate_;
+      const bool is_log_overloaded = rate > log_disk_rate_;
+      overloaded_duration_ += is_overloaded || is_log_overloaded ? 20ms : 0ms;
       for (int index = 0; index < 3; ++index) {
         pacer_.RecordLookup(is_overloaded ? 10 * lookup_latency_ : lookup_latency_);
         pacer_.RecordSync(sync_latency_);
+        pacer_.RecordCommit(is_log_overloaded ? 10 * commit_latency_ : commit_latency_);
       }
     }
   }
@@ -47,6 +50,12 @@ class TransferPacerTest : public testing::Test {
       if (co_await pacer_.AcquireBytes(kChunkSize, clock_.GetTime() + 1s)) {
         sent_byte_count_ += kChunkSize;
       }
+    }
+  }
+
+  Task<> BuildIndex() {
+    for (;; indexed_byte_count_ += kChunkSize) {
+      co_await pacer_.WaitForBytes(kChunkSize, PacedWork::kIndexBuild);
     }
   }
 
@@ -69,9 +78,12 @@ class TransferPacerTest : public testing::Test {
   TransferPacer pacer_{clock_, topology_};
   Duration lookup_latency_ = 2ms;
   Duration sync_latency_ = 3ms;
+  Duration commit_latency_ = 15ms;
   Duration overloaded_duration_{};
-  uint64_t disk_rate_ = UINT64_MAX;  // Lookups are slow while more is sent each second.
+  uint64_t disk_rate_ = UINT64_MAX;      // Lookups are slow while more is sent each second.
+  uint64_t log_disk_rate_ = UINT64_MAX;  // The same for commits.
   uint64_t sent_byte_count_ = 0;
+  uint64_t indexed_byte_count_ = 0;
   TaskScope tasks_;
 };
 
@@ -103,6 +115,22 @@ TEST_F(TransferPacerTest, RarelyExceedsALowLimitOfTheDisk) {
   world_.RunFor(100s);
   EXPECT_LT(overloaded_duration_, 20s);
   EXPECT_GT(sent_byte_count_, 100 * disk_rate_ * 2 / 3);
+}
+
+TEST_F(TransferPacerTest, RarelyExceedsTheLimitOfEtcdsDisk) {
+  StartSenders(2);
+  log_disk_rate_ = 50 * kMiB;
+  world_.RunFor(100s);
+  EXPECT_LT(overloaded_duration_, 20s);
+  EXPECT_GT(sent_byte_count_, 100 * log_disk_rate_ * 2 / 3);
+}
+
+TEST_F(TransferPacerTest, IndexBuildDoesNotSlowALimitedCopy) {
+  SetLimits(16, 2);
+  StartSenders(1);
+  tasks_.Spawn(BuildIndex());
+  EXPECT_NEAR(MeasureRate(), 2, 0.1);
+  EXPECT_NEAR(double(indexed_byte_count_) / kMiB / 15, 2, 0.1);
 }
 
 TEST_F(TransferPacerTest, BacksOffForSlowSyncsUntilAProbeShowsThatItIsNotTheCause) {
