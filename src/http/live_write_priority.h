@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <optional>
 #include <set>
 
 #include "runtime/clock.h"
@@ -13,20 +15,34 @@ class LiveWritePriority {
   explicit LiveWritePriority(const Clock& clock) : clock_(clock) {}
 
   void StartBatch(TimePoint start_time) { start_times_.insert(start_time); }
-  // Once for each StartBatch.
-  void EndBatch(TimePoint start_time);
+  // Once for each StartBatch. confirmation_time excludes the wait for a failed shard, and is absent
+  // if no shard has confirmed rows.
+  void EndBatch(TimePoint start_time, std::optional<TimePoint> confirmation_time);
+  // latency excludes the wait for a failed shard.
+  void RecordBackfill(Duration latency);
 
   Duration GetBackfillPause() const;
   Duration GetLookupPause() const;
 
  private:
-  // That of the last batch, or the age of an older one in flight. Zero without recent batches.
+  struct LatencySample {
+    Duration latency{};
+    TimePoint expiry_time;
+  };
+
+  // That of the last live batch, or the age of an older one in flight. Zero without recent ones.
   Duration GetLatency() const;
+  // The lowest one of the last one or two minutes with live batches.
+  Duration GetBaseLatency() const { return std::min(min_latency_, previous_min_latency_); }
 
   const Clock& clock_;
-  std::multiset<TimePoint> start_times_;  // Of the batches in flight.
-  Duration last_latency_{};
-  TimePoint expiry_time_;  // Of last_latency_.
+  std::multiset<TimePoint> start_times_;  // Of the live batches in flight.
+  LatencySample last_live_batch_;
+  LatencySample last_backfill_;
+  TimePoint failure_expiry_time_;  // Until then, a batch in flight may wait for a failed shard.
+  Duration min_latency_{};
+  Duration previous_min_latency_{};
+  std::optional<TimePoint> base_interval_end_time_;
 };
 
 }  // namespace waybill

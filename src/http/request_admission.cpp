@@ -10,6 +10,8 @@ constexpr Duration kMaxDelay = RequestAdmission::kMaxDelay;
 // A request, or its refusal, takes about as much CPU time as this many bytes of events.
 constexpr size_t kRequestCost = 8 * kKiB;
 constexpr size_t kCompressionRatio = 8;
+// A producer with a backlog fills its batches, so a smaller one is merely late.
+constexpr size_t kMinBackfillCost = 4 * kRequestCost;
 constexpr Duration kMaxRetryDelay = 4s;
 
 // A refused batch returns older than most of its producer's. In the flow of its own class it takes
@@ -30,7 +32,7 @@ ConnectionAdmission::ConnectionAdmission(RequestAdmission& shared, std::string_v
 // If the client has left, the latency is a lower bound, and the shards may still work on its batch.
 ConnectionAdmission::~ConnectionAdmission() {
   clock_.CancelTimer(outlier_timer_);
-  EndLiveBatch();
+  EndBatch(clock_.GetTime());
   const Duration latency = clock_.GetTime() - body_end_time_.value_or(clock_.GetTime());
   if (cost_ == 0 || latency <= shared_.write_limit.GetTargetLatency()) return;
   shared_.write_limit.RecordBatch(latency, cost_, clock_.GetWallTimeUs(), shared_.writes);
@@ -48,6 +50,10 @@ uint64_t ConnectionAdmission::ComputeFlowId(const ServerRequest& request, size_t
   return host_digest_ + request.producer_digest + 2 * GetSizeClass(body_size) + IsSparse();
 }
 
+bool ConnectionAdmission::IsBackfill(Duration age) const {
+  return age > kMinLateAge && cost_ >= kMinBackfillCost;
+}
+
 Task<Status> ConnectionAdmission::AdmitWrite(const ServerRequest& request,
                                              std::optional<size_t> body_size, Duration age) {
   const size_t size = body_size.value_or(RequestAdmission::kMaxBatchCost / 4) *
@@ -55,9 +61,7 @@ Task<Status> ConnectionAdmission::AdmitWrite(const ServerRequest& request,
   cost_ = std::min(size + kRequestCost, RequestAdmission::kMaxBatchCost);
   const AdmissionRequest admission = {cost_, ComputeFlowId(request, size) + GetAgeClass(age) * 128,
                                       clock_.GetTime() + kMaxDelay};
-  if (age > kMinLateAge) {
-    CO_RETURN_IF_ERROR(co_await shared_.backfills.WaitForStart({.cost = cost_}));
-  }
+  if (IsBackfill(age)) CO_RETURN_IF_ERROR(co_await shared_.backfills.WaitForStart(admission));
   CO_ASSIGN_OR_RETURN(ticket_, co_await shared_.writes.Acquire(admission));
   outlier_timer_ = clock_.StartTimer(clock_.GetTime() + shared_.write_limit.GetOutlierLatency(),
                                      [this] { ticket_.reset(); });
@@ -68,18 +72,22 @@ void ConnectionAdmission::RecordBodyEnd(Duration age) {
   body_end_time_ = clock_.GetTime();
   // A larger batch takes long by itself.
   is_live_ = ticket_ && age <= kMinLateAge && cost_ < RequestAdmission::kMaxBatchCost;
+  is_backfill_ = ticket_ && IsBackfill(age);
   if (is_live_) shared_.priority.StartBatch(*body_end_time_);
 }
 
-void ConnectionAdmission::EndLiveBatch() {
-  if (std::exchange(is_live_, false)) shared_.priority.EndBatch(*body_end_time_);
+void ConnectionAdmission::EndBatch(std::optional<TimePoint> confirmation_time) {
+  if (std::exchange(is_live_, false)) shared_.priority.EndBatch(*body_end_time_, confirmation_time);
+  if (std::exchange(is_backfill_, false) && confirmation_time) {
+    shared_.priority.RecordBackfill(*confirmation_time - *body_end_time_);
+  }
 }
 
 void ConnectionAdmission::RecordResponse(const ServerResponse& response) {
-  EndLiveBatch();
   const TimePoint now = clock_.GetTime();
   // A failure says nothing about the load.
   const auto end_time = response.status_code == 200 ? now : response.confirmation_time;
+  EndBatch(end_time);
   if (cost_ > 0 && body_end_time_ && end_time) {
     shared_.write_limit.RecordBatch(*end_time - *body_end_time_, cost_, clock_.GetWallTimeUs(),
                                     shared_.writes);

@@ -37,7 +37,9 @@ struct RequestAdmission {
   LiveWritePriority priority{clock};
   LoopAdmission lookups{clock, LoopAdmission::kLookupCapacity,
                         [this] { return priority.GetLookupPause(); }};
-  LoopAdmission backfills{clock, 256 * kKiB, [this] { return priority.GetBackfillPause(); }};
+  // The next batch of each producer may wait for a whole pause.
+  LoopAdmission backfills{clock, 256 * kKiB, [this] { return priority.GetBackfillPause(); },
+                          kMaxDelay};
   std::array<TimePoint, 2> retry_times;  // Of the last refused read, and write.
   TaskScope tasks;
 };
@@ -66,7 +68,9 @@ class ConnectionAdmission {
 
  private:
   uint64_t ComputeFlowId(const ServerRequest& request, size_t body_size) const;
-  void EndLiveBatch();
+  bool IsBackfill(Duration age) const;
+  // confirmation_time is as for LiveWritePriority::EndBatch.
+  void EndBatch(std::optional<TimePoint> confirmation_time);
 
   RequestAdmission& shared_;
   Clock& clock_ = shared_.clock;
@@ -74,8 +78,9 @@ class ConnectionAdmission {
   Duration idle_surplus_{};  // The recent idle time, less the time in requests.
   TimePoint start_time_ = clock_.GetTime();
   std::optional<TimePoint> idle_start_time_;
-  size_t cost_ = 0;                // Of the request, if it is a batch.
-  bool is_live_ = false;           // Whether shared_.priority counts the request.
+  size_t cost_ = 0;       // Of the request, if it is a batch.
+  bool is_live_ = false;  // Whether shared_.priority counts the request.
+  bool is_backfill_ = false;
   AdmissionQueue::Ticket ticket_;  // Until the batch is an outlier.
   TimerId outlier_timer_;
   std::optional<TimePoint> body_end_time_;  // Until the response.

@@ -16,10 +16,11 @@ class LoopAdmission {
 
   // Requests that cost capacity in all start together. The next ones wait for get_pause().
   explicit LoopAdmission(Clock& clock, size_t capacity = kLookupCapacity,
-                         std::function<Duration()> get_pause = nullptr)
+                         std::function<Duration()> get_pause = nullptr,
+                         Duration max_delay = kMaxDelay)
       : clock_(clock),
         get_pause_(std::move(get_pause)),
-        queue_(clock, "the event loop", capacity, kMaxDelay, 1024 * capacity) {}
+        queue_(clock, "the event loop", capacity, max_delay, 1024 * capacity) {}
   ~LoopAdmission() { clock_.CancelTimer(timer_); }
 
   // Returns whether a request with a cost of 1 may start now.

@@ -24,6 +24,8 @@ class RequestAdmissionTest : public testing::Test {
     bool has_other_shards = true;
     bool follows_advice = false;
     Duration event_age{};
+    Duration shard_delay{};  // Of a slow shard, to which no other producer writes.
+    size_t batch_size = kBatchSize;
     Duration max_refusal_latency{};
     std::vector<Duration> latencies;
     size_t refusal_count = 0;
@@ -38,7 +40,7 @@ class RequestAdmissionTest : public testing::Test {
   Task<> SendBatch(Producer& producer, Duration age, Future<Duration> retry_delay) {
     const TimePoint start_time = clock_.GetTime();
     ConnectionAdmission connection(gateways_[runtime_.random() % gateways_.size()], producer.host);
-    if (!(co_await connection.AdmitWrite({}, kBatchSize, age)).ok()) {
+    if (!(co_await connection.AdmitWrite({}, producer.batch_size, age)).ok()) {
       const Duration advice = co_await connection.DelayRefusal();
       ++producer.refusal_count;
       producer.max_refusal_latency =
@@ -49,7 +51,7 @@ class RequestAdmissionTest : public testing::Test {
     connection.RecordBodyEnd(age);
     if (busy_end_time_ > clock_.GetTime() + 2 * kClientTimeout) co_await SleepFor(clock_, 1h);
     busy_end_time_ = std::max(busy_end_time_, clock_.GetTime()) + service_time_;
-    co_await SleepUntil(clock_, busy_end_time_ + base_latency_);
+    co_await SleepUntil(clock_, busy_end_time_ + base_latency_ + producer.shard_delay);
     ServerResponse response;
     if (producer.failure_delay) {
       response = {.status_code = 503, .confirmation_time = clock_.GetTime()};
@@ -125,8 +127,9 @@ class RequestAdmissionTest : public testing::Test {
   double MeasureGoodput() {
     world_.RunFor(15s);
     for (Producer* producer : {&heavy_, &light_}) {
-      *producer = {producer->host, producer->failure_delay, producer->has_other_shards,
-                   producer->follows_advice, producer->event_age};
+      producer->latencies.clear();
+      producer->max_refusal_latency = {};
+      producer->refusal_count = producer->timeout_count = 0;
     }
     world_.RunFor(20s);
     return double(heavy_.latencies.size() + light_.latencies.size()) / 20;
@@ -298,6 +301,7 @@ TEST_F(RequestAdmissionTest, LookupsYieldOnlyToLiveBatchesThatLackCpuTime) {
 TEST_F(RequestAdmissionTest, BackfillYieldsBeforeLookups) {
   AddGateways(1);
   service_time_ = 1ms;
+  world_.RunTask(AttemptBatch(light_));
   base_latency_ = 280ms;
   process_.SetRunQueueDelay(2ms);
   heavy_.event_age = 3h;
@@ -322,6 +326,72 @@ TEST_F(RequestAdmissionTest, BackfillYieldsToLiveBatchesOnAnotherMachinesShortag
   EXPECT_LT(light_.refusal_count + light_.timeout_count, light_.latencies.size() / 1000);
   std::ranges::sort(light_.latencies);
   EXPECT_LE(light_.latencies.back(), 3 * light_.latencies[light_.latencies.size() / 2]);
+}
+
+TEST_F(RequestAdmissionTest, FailedShardPausesNeitherBackfillsNorLookups) {
+  AddGateways(1);
+  service_time_ = 1ms;
+  process_.SetRunQueueDelay(2ms);
+  light_.failure_delay = 800ms;
+  heavy_ = {.host = heavy_.host, .event_age = 5min};
+  tasks_.Spawn(OfferLoad(light_, 2));
+  tasks_.Spawn(OfferLoad(heavy_, 100));
+  for (const bool has_other_shards : {true, false}) {
+    light_.has_other_shards = has_other_shards;
+    EXPECT_GE(MeasureGoodput(), 95);
+    EXPECT_EQ(heavy_.refusal_count, 0);
+    EXPECT_GT(MeasureLookupRate(), 900);
+  }
+}
+
+TEST_F(RequestAdmissionTest, SlowShardDoesNotPauseTheBackfillsOfOthers) {
+  AddGateways(1);
+  service_time_ = 1ms;
+  world_.RunTask(AttemptBatch(light_));
+  light_.shard_delay = 500ms;
+  heavy_.event_age = 5min;
+  tasks_.Spawn(OfferLoad(light_, 5));
+  tasks_.Spawn(OfferLoad(heavy_, 100));
+  EXPECT_GE(MeasureGoodput(), 100);
+  EXPECT_EQ(heavy_.refusal_count, 0);
+}
+
+TEST_F(RequestAdmissionTest, HighBaseLatencyPausesNoBackfill) {
+  AddGateways(1);
+  service_time_ = 1ms;
+  heavy_.event_age = 5min;
+  base_latency_ = 250ms;
+  tasks_.Spawn(OfferLoad(light_, 5));
+  tasks_.Spawn(OfferLoad(heavy_, 20));
+  EXPECT_GE(MeasureGoodput(), 22);
+  EXPECT_EQ(heavy_.refusal_count, 0);
+
+  base_latency_ = 450ms;
+  world_.RunFor(2min);
+  EXPECT_GE(MeasureGoodput(), 22) << "after the base latency has risen";
+}
+
+TEST_F(RequestAdmissionTest, PausedBackfillDoesNotStarveLightProducersOfLateEvents) {
+  AddGateways(1);
+  service_time_ = 1ms;
+  Producer live{"10.0.0.3"};
+  Producer bulk{.host = "10.0.0.4", .event_age = 2min};
+  world_.RunTask(AttemptBatch(live));
+  base_latency_ = 300ms;
+  heavy_.event_age = 3h;
+  light_ = {.host = light_.host, .event_age = 2min, .batch_size = 3000};
+  StartFlood(32);
+  tasks_.Spawn(OfferLoad(live, 15));
+  tasks_.Spawn(OfferLoad(light_, 15));
+  MeasureGoodput();
+  EXPECT_LT(heavy_.latencies.size(), 20 * 10);
+  EXPECT_GT(light_.latencies.size(), 20 * 13);
+  EXPECT_EQ(light_.refusal_count, 0);
+
+  for (int count = 0; count < 10; ++count, world_.RunFor(700ms)) {
+    EXPECT_TRUE(world_.RunTask(AttemptBatch(bulk)));
+  }
+  tasks_.CancelTasks();
 }
 
 TEST_F(RequestAdmissionTest, OnlyAConnectionThatIsMostlyIdleIsSparse) {
