@@ -124,6 +124,17 @@ Six stay: the p99 at the standard load is the main figure. Three are within the 
 change takes the longest wait from about 750 ms to 500, and costs the lookups' p99. [On separate machines](separate-machines-at-the-limit.md) the final design showed no gain at peak season. The one with the pause from 80 ms
 had a third of release 4's longest wait there, but on noisier machines, where the final one did not run.
 
+## What the pauses and the probes broke
+
+An independent model tester found four regressions against 4.0, none under overload: [the pauses](bugs/pauses-without-overload.md) and [the longer probes](bugs/contention-doubles-failover.md)
+began on signs that less work would not remove. The figures above precede those fixes.
+
+| option for the backfills' pause | outcome |
+|---|---|
+| Only while this gateway's CPUs are contended | Not built. The machine that lacks CPU time may be another. |
+| Stop the backfills periodically, and measure the latency without them | Not built. Unless all gateways stop together, the others take the freed capacity, and each measurement raises the next. |
+| **The lower of the live and the backfill latency, against 1.5 times the lowest live one of two minutes** | Chosen. With twice the lowest one, the model of 96 gateways refused 21 live batches, where its test allows 19. Under a backfill that lasts, that lowest one can rise, and the pause then ends. |
+
 ## What stands in the way
 
 - **Below what the writes need, 48 x 3 on one machine still collapses.** On 7 CPUs, writes alone kept 497,000 events/s, and 200,000 to 256,000 beside the lookups, whose floor of 18 a second for each node and whose refusals

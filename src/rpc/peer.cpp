@@ -24,19 +24,12 @@ constexpr double kProbeJitter = 0.25;
 // After a partition, a new connection is faster than TCP's retransmission backoff.
 constexpr Duration kSilentConnectionTimeout = 2s;
 constexpr Duration kUnusedAddressTimeout = 60s;
+// The first is for a peer whose calls are fast. Twice that keeps a failover below half a second.
+constexpr Duration kMinContentionMargin = 70ms;
+constexpr Duration kMaxContentionMargin = 200ms;
 
 Duration ShareProbeRate(Duration interval, size_t peer_count) {
   return interval * std::max(int64_t(peer_count), kMaxFullRatePeerCount) / kMaxFullRatePeerCount;
-}
-
-// On contended CPUs most calls are slow. Their probes would outnumber them, and each false verdict
-// repeats work. This is added to the delay before a probe, and to its timeout.
-Duration GetContentionMargin(const PeerContext& context) {
-  return std::min<Duration>(300 * context.runtime.clock.GetExcessRunQueueDelay(), 200ms);
-}
-
-Duration GetMinProbeDelay(const PeerContext& context) {
-  return context.options.probe_delay + GetContentionMargin(context);
 }
 
 void CompleteCall(PendingCall& call, Status status) {
@@ -94,11 +87,12 @@ Status Peer::StartCall(PendingCall& call, uint16_t method_id, NodeId node_id,
 
   call.peer = this;
   call.id = header.call_id;
+  call.start_time = now;
   call.deadline = now + std::min(timeout, TimePoint::max() - now);
   if (calls_.empty()) ++context_.awaited_count;
   calls_.push_back(call);
   // The check outlives the call, so that abandoned and expired calls detect a silent peer too.
-  ScheduleFirstProbe(now + GetMinProbeDelay(context_));
+  ScheduleFirstProbe(now + GetMinProbeDelay(now));
   context_.schedule_timeouts(call.deadline);
   return OkStatus();
 }
@@ -115,8 +109,8 @@ void Peer::Preconnect() {
 
 void Peer::StartCheck() {
   if (!IsReachable()) return;
-  ScheduleFirstProbe(
-      std::max(context_.runtime.clock.GetTime(), last_activity_time_ + GetMinProbeDelay(context_)));
+  const TimePoint now = context_.runtime.clock.GetTime();
+  ScheduleFirstProbe(std::max(now, last_activity_time_ + GetMinProbeDelay(now)));
 }
 
 void Peer::AdoptSuspicion() {
@@ -194,6 +188,7 @@ Status Peer::HandleFrame(const FrameHeader& header, std::string_view payload) {
   const auto entry = calls_.find(header.call_id);
   if (entry == calls_.end()) return OkStatus();  // The call has failed or was abandoned.
   PendingCall& call = *entry;
+  call_latency_.AddSample(call.start_time, last_activity_time_);
   RemoveCall(call);
   CompleteCall(call, header.kind == FrameKind::kError
                          ? DecodeErrorFrame(header, payload, context_.message_version)
@@ -201,10 +196,23 @@ Status Peer::HandleFrame(const FrameHeader& header, std::string_view payload) {
   return OkStatus();
 }
 
+// On contended CPUs most calls may be slow. Their probes would outnumber them, and each false
+// verdict repeats work. This is added to the delay before a probe, and to its timeout.
+Duration Peer::GetContentionMargin(TimePoint now) const {
+  const Duration margin = 300 * context_.runtime.clock.GetExcessRunQueueDelay();
+  const Duration latency =
+      call_latency_.GetMean(now) ? call_latency_.GetUpperBound(now) : kMaxContentionMargin;
+  return std::min(margin, std::clamp(latency, kMinContentionMargin, kMaxContentionMargin));
+}
+
+Duration Peer::GetMinProbeDelay(TimePoint now) const {
+  return context_.options.probe_delay + GetContentionMargin(now);
+}
+
 // While many peers are slow, the interval doubles from the second probe after a call on. So the
 // probes grow with the calls, and not with their latency.
 Duration Peer::GetProbeDelay(TimePoint now) const {
-  const Duration min_delay = GetMinProbeDelay(context_);
+  const Duration min_delay = GetMinProbeDelay(now);
   // A process that stalls gets one probe for each stall, which the probe timeout has to measure.
   if (timeout_backoff_.HasRecentLateReply(now)) return min_delay;
   return std::clamp(now - last_call_time_, min_delay,
@@ -220,7 +228,7 @@ void Peer::RecordLateReply() {
 }
 
 Duration Peer::GetProbeTimeout(TimePoint now) const {
-  return std::max({context_.options.probe_timeout + GetContentionMargin(context_),
+  return std::max({context_.options.probe_timeout + GetContentionMargin(now),
                    timeout_backoff_.GetMinTimeout(now),
                    context_.timeout_backoff.GetMinTimeout(now)});
 }

@@ -11,6 +11,7 @@
 #include "rpc/loss_sampler.h"
 #include "rpc/probe_timeout_backoff.h"
 #include "runtime/backoff.h"
+#include "runtime/latency_estimate.h"
 #include "runtime/runtime.h"
 
 namespace waybill {
@@ -42,6 +43,7 @@ struct PendingCall : boost::intrusive::set_base_hook<> {
   ~PendingCall();
 
   google::protobuf::MessageLite* response = nullptr;
+  TimePoint start_time;
   TimePoint deadline;
   Peer* peer = nullptr;  // Set while the call waits for its reply.
   uint64_t id = 0;
@@ -113,6 +115,8 @@ class Peer final : public AutoUnlinkHook, private ConnectionHandler {
   void HandleHandshakeProgress() override;
   Status HandleFrame(const FrameHeader& header, std::string_view payload);
 
+  Duration GetContentionMargin(TimePoint now) const;
+  Duration GetMinProbeDelay(TimePoint now) const;
   Duration GetProbeDelay(TimePoint now) const;
   void RecordLateReply();
   Duration GetProbeTimeout(TimePoint now) const;
@@ -146,6 +150,7 @@ class Peer final : public AutoUnlinkHook, private ConnectionHandler {
   Duration probe_wait_{};
   TimePoint probe_time_ = TimePoint::max();  // max: no probe awaits a reply on connection_.
   ProbeTimeoutBackoff timeout_backoff_;
+  LatencyEstimate call_latency_;
   Backoff probe_backoff_{10ms, kMaxBackgroundProbeInterval};
   TimePoint last_activity_time_;  // When connection_ was opened or last received bytes.
   TimePoint last_use_time_;

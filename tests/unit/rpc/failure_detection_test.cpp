@@ -95,10 +95,20 @@ TEST_F(FailureDetectionTest, CallerOnContendedCpusWaitsLongerWithinABound) {
     clock.StartTimer(clock.GetTime() + 1s, [] {});
     world_.RunFor(1001ms);
   };
+  EXPECT_EQ(RunForCode(CallEcho("", 200ms)), StatusCode::kOk);
   record_contention();
   EXPECT_EQ(CallDuringPause(kDetectionTime + 300ms), StatusCode::kOk);
   record_contention();
   EXPECT_EQ(CallDuringPause(kDetectionTime + 405ms), StatusCode::kUnavailable);
+}
+
+TEST_F(FailureDetectionTest, ContendedCpusBarelyDelayTheDetectionOfAFastServersPause) {
+  client_process_.SetRunQueueDelay(1s);
+  Clock& clock = client_process_.GetRuntime().clock;
+  clock.StartTimer(clock.GetTime() + 1s, [] {});
+  world_.RunFor(1001ms);
+  ASSERT_TRUE(clock.IsCpuContended());
+  EXPECT_EQ(CallDuringPause(kDetectionTime + 170ms), StatusCode::kUnavailable);
 }
 
 TEST_F(FailureDetectionTest, PausesOneSecondApartDoNotExtendTheTimeout) {
