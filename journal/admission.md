@@ -290,7 +290,20 @@ and 22,000 to 25,000 lookups a second, and this one has 50 to 57 ms and 19,000 t
 | two at the normal priority | 84 to 171, newest first | 1.4 to 3.7 |
 
 A limit protects the commits, but a client whose requests wait opens more connections, and the health check waits behind those. An independent model tester found that. Newest first buries the second step of
-a handshake under new first ones. Nothing before the handshake tells a health check from a flood on the same address, so **this is open**.
+a handshake under new first ones. Nothing before the handshake tells a health check from a flood on the same address.
+
+**The end of a connection tells a client with a key from one without.** So `HandshakePriority` counts, for each address, the handshakes after which no request was authorized. Above 25 a second, that address gets the
+one thread at nice 10. The client with 2,000 connections uses them, and other addresses are not affected. A limit on the rate was not built, because it would starve a proxy's other clients on an idle machine.
+The RPC port is left alone: a local cluster's peers share one address, and abandon handshakes when they are short of CPU time.
+
+96 connections from the writer's own address, 2 x 3 on two CPUs of a machine at a load average of 70; three runs of 4 s:
+
+| | ack p50 without the flood, ms | with it | its p99 |
+|---|---|---|---|
+| before | 9, 14, 13 | 121, 565, 176 | 2,365, 2,009, 982 |
+| now | 13, 17, 15 | 38, 39, 23 | 1,400, 3,323, 1,309 |
+
+The p99 is presumably the wait of the writer's own new connections. `SCHED_IDLE` was not tried: such a thread can hold a lock of OpenSSL or of the allocator for which the event loop waits.
 
 ### Size, counted again
 

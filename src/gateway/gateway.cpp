@@ -118,6 +118,7 @@ std::optional<ServerResponse> Gateway::CheckHeader(ServerRequest& request, bool 
   const RouteMatch match = MatchRoute(request);
   const Route* const route = match.route;
   if (auto refusal = CheckAccess(request, route, has_body)) return refusal;
+  request.is_authorized = route != nullptr && route->required_role != proto::KEY_ROLE_NONE;
   // Another client is already sending its body, and keeps its connection if the refusal waits.
   if (!has_body || !request.expects_continue) return std::nullopt;
   std::optional<EndpointCall> call;

@@ -60,6 +60,7 @@ struct ServerRequest {
   bool accepts_progress = false;   // It has the header kProgressHeaderName.
   bool accepts_chunks = true;      // False for HTTP/1.0.
   bool lacks_body_length = false;  // It has neither Content-Length nor Transfer-Encoding.
+  bool is_authorized = false;      // The HeaderCheck has accepted it for a route that needs a key.
   std::string body;
   Reservation body_reservation;
 };

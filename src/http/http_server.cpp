@@ -38,6 +38,8 @@ Task<> HttpServer::Drain() {
 
 Task<> HttpServer::ServeConnection(std::unique_ptr<Connection> connection) {
   Reservation reservation;
+  const std::string host = connection->GetPeerHost();
+  if (handshake_priority_.IsLow(host)) connection->LowerHandshakePriority();
   HttpSession session(context_, std::move(connection));
   if (reservation.TryGrow(served_connections_, 1)) {
     co_await session.ServeRequests();
@@ -47,6 +49,7 @@ Task<> HttpServer::ServeConnection(std::unique_ptr<Connection> connection) {
                                            context_.options.max_connection_count)));
   }
   if (!session.HasServedClient()) accept_pacer_.RecordWastedConnection();
+  if (session.HasUnusedHandshake()) handshake_priority_.RecordUnusedHandshake(host);
 }
 
 }  // namespace waybill

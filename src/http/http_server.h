@@ -6,6 +6,7 @@
 #include <string>
 
 #include "http/accept_pacer.h"
+#include "http/handshake_priority.h"
 #include "http/http_message.h"
 #include "http/http_options.h"
 #include "http/request_admission.h"
@@ -76,6 +77,7 @@ class HttpServer {
   Budget refused_connections_;
   std::unique_ptr<Listener> listener_;
   AcceptPacer accept_pacer_{context_.clock, listener_};
+  HandshakePriority handshake_priority_{context_.clock};
   TaskGroup sessions_;
 };
 

@@ -174,6 +174,7 @@ void HttpSession::StartRequest() {
 size_t HttpSession::ParseInput(std::string_view bytes) {
   if (received_size_ == 0) admission_.RecordRequestStart();
   size_t size = parser_->ParseBytes(bytes);
+  has_authorized_request_ |= request_.is_authorized;
   if (parser_->IsPaused() && ClassifyTarget(request_.target) == Endpoint::kIngest) {
     SetState(State::kAdmitting);
   } else if (parser_->IsPaused()) {

@@ -20,6 +20,10 @@ class HttpSession final : private ConnectionHandler {
   Task<> RefuseConnection(ServerResponse refusal);
   // Whether it has sent a response before the client's input ended.
   bool HasServedClient() const { return has_served_client_; }
+  // Whether the server has computed a step of a TLS handshake, and no request was authorized.
+  bool HasUnusedHandshake() const {
+    return handshake_progress_count_ > 1 && !has_authorized_request_;
+  }
 
  private:
   enum class State : uint8_t { kReading, kAdmitting, kResponding, kDiscarding, kClosed };
@@ -28,6 +32,7 @@ class HttpSession final : private ConnectionHandler {
   void HandleClose(const Status& cause) override;
   bool HandleEndOfInput() override;
   void HandleDrain() override;
+  void HandleHandshakeProgress() override { ++handshake_progress_count_; }
 
   void StartRequest();
   // Returns how many bytes it consumed.
@@ -68,6 +73,8 @@ class HttpSession final : private ConnectionHandler {
   bool is_reading_enabled_ = true;
   bool has_input_ended_ = false;
   bool has_served_client_ = false;
+  bool has_authorized_request_ = false;
+  size_t handshake_progress_count_ = 0;  // The start and the end of each step count.
   bool is_handler_running_ = false;
   size_t sent_prefix_size_ = 0;     // Of the next response.
   bool should_keep_alive_ = false;  // After the current response.

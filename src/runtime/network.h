@@ -61,6 +61,8 @@ class Connection {
   virtual std::string GetPeerHost() const { return {}; }
   // With TLS, whether the peer's certificate has kAdminRoleName. Valid once data has arrived.
   virtual bool HasAdminRights() const { return true; }
+  // With TLS, computes the handshake on the one low-priority thread that all such streams share.
+  virtual void LowerHandshakePriority() {}
   // For messages: the step of connecting that is in progress, or empty once it is connected.
   virtual std::string_view GetPendingStep() const { return {}; }
 };

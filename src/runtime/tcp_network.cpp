@@ -97,7 +97,8 @@ class TcpListener final : public Listener, private EventSource {
 
 TcpNetwork::TcpNetwork(Reactor& reactor)
     : receive_buffer_(std::make_unique_for_overwrite<char[]>(kReceiveBufferSize)),
-      helper_threads_(reactor),
+      // Several threads at the low priority would together weigh as much as an event loop.
+      helper_threads_(reactor, /*max_background_thread_count=*/1),
       context_{.reactor = reactor,
                .clock = reactor.GetClock(),
                .helper_threads = helper_threads_,

@@ -14,14 +14,15 @@ namespace {
 // In the order of Lane.
 constexpr std::array kThreadNames = {"wb-sync",  "wb-compute",    "wb-duplicates", "wb-read",
                                      "wb-merge", "wb-background", "wb-backup"};
-constexpr size_t kMaxThreadCount = 16;
 constexpr size_t kMaxBackupThreadCount = 64;  // DirectoryWorker gives each directory eight.
 constexpr int kBackgroundNiceIncrement = 10;
 
 }  // namespace
 
-ThreadPool::ThreadPool(Reactor& reactor) : reactor_(reactor) {
+ThreadPool::ThreadPool(Reactor& reactor, size_t max_background_thread_count) : reactor_(reactor) {
   static_assert(kThreadNames.size() == std::tuple_size_v<decltype(lanes_)>);
+  lanes_[size_t(Lane::kBackground)].max_thread_count = max_background_thread_count;
+  lanes_[size_t(Lane::kBackup)].max_thread_count = kMaxBackupThreadCount;
 }
 
 ThreadPool::~ThreadPool() { StopOtherLanes(std::nullopt); }
@@ -58,9 +59,9 @@ void ThreadPool::SubmitJob(Lane lane, Callback work, Callback on_done) {
 void ThreadPool::StartThreads() try {
   for (size_t index = 0; index < lanes_.size(); ++index) {
     LaneState& state = lanes_[index];
-    const size_t max_count = Lane(index) == Lane::kBackup ? kMaxBackupThreadCount : kMaxThreadCount;
     if (state.is_stopping) continue;
-    if (state.threads.size() < std::clamp<size_t>(state.unfinished_job_count, 1, max_count)) {
+    if (state.threads.size() <
+        std::clamp<size_t>(state.unfinished_job_count, 1, state.max_thread_count)) {
       state.threads.emplace_back(&ThreadPool::RunJobs, this, Lane(index));
     }
   }

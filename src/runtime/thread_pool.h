@@ -16,7 +16,9 @@ class UringWriter;
 // Destruction waits for the running jobs, discards the queued ones and runs no completion.
 class ThreadPool final : public WorkerPool {
  public:
-  explicit ThreadPool(Reactor& reactor);
+  static constexpr size_t kMaxThreadCount = 16;  // Of a lane.
+
+  explicit ThreadPool(Reactor& reactor, size_t max_background_thread_count = kMaxThreadCount);
   ~ThreadPool() override;
 
   void SubmitJob(Lane lane, Callback work, Callback on_done) override;
@@ -31,6 +33,7 @@ class ThreadPool final : public WorkerPool {
   using JobList = std::list<std::pair<Callback, Callback>>;
   struct LaneState {
     std::vector<std::thread> threads;
+    size_t max_thread_count = kMaxThreadCount;
     std::atomic<size_t> unfinished_job_count = 0;
     std::mutex mutex;
     std::condition_variable condition;

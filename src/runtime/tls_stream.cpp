@@ -54,6 +54,7 @@ struct TlsStream::Handshake {
   std::shared_ptr<TlsContext> tls;
   std::string server_host;       // Empty in a server.
   int accepted_descriptor = -1;  // Only in a server.
+  Lane lane = Lane::kCompute;
   TimerId failure_timer;
   bool has_started = false;
   bool is_step_running = false;
@@ -114,6 +115,10 @@ void TlsStream::SetReadingEnabled(bool is_enabled) {
   is_reading_enabled_ = is_enabled;
   UpdateSocketReading();
   DeferWork();
+}
+
+void TlsStream::LowerHandshakePriority() {
+  if (handshake_ != nullptr) handshake_->lane = Lane::kBackground;
 }
 
 void TlsStream::HandleData(std::string_view bytes) {
@@ -186,7 +191,7 @@ void TlsStream::StartHandshakeStep(std::string_view input) {
   handshake_->has_started = handshake_->is_step_running = true;
   UpdateSocketReading();
   context_.helper_threads.SubmitJob(
-      Lane::kCompute, [handshake = handshake_] { handshake->RunStep(); },
+      handshake_->lane, [handshake = handshake_] { handshake->RunStep(); },
       [this, handshake = handshake_] {
         if (!handshake->is_ended) FinishHandshakeStep();
       });

@@ -42,6 +42,7 @@ class TlsStream final : public Connection, private ConnectionHandler, private Ev
   void SetMaxReadSize(size_t size) override { socket_.SetMaxReadSize(size); }
   std::string GetPeerHost() const override { return socket_.GetPeerHost(); }
   bool HasAdminRights() const override { return has_admin_rights_; }
+  void LowerHandshakePriority() override;
 
  private:
   enum class State : uint8_t {
