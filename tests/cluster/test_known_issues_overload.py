@@ -2,34 +2,17 @@
 
 import concurrent.futures
 import contextlib
-import os
 import threading
 
 import pytest
 
 from harness.known_issues import expect_known_issue, mark_known_issue
-
-
-def start_small_cluster(new_cluster, *flags):
-    """Two shards on two CPUs."""
-    cpus = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, sorted(cpus)[-2:])  # The servers inherit it.
-    try:
-        new_cluster.bring_up("--shards=2", *flags)
-    finally:
-        os.sched_setaffinity(0, cpus)
-    return new_cluster
+from harness.small_cluster import run_bench, start_small_cluster
 
 
 @pytest.fixture
 def small_cluster(new_cluster):
     return start_small_cluster(new_cluster)
-
-
-def run_bench(cluster, *flags):
-    result = cluster.run_json_command("bench", "--timeout=5", *flags, expected_exit_code=None)
-    assert result["wrong_answers"]["total"] == 0
-    return result
 
 
 def measure_write_latency_ms(cluster):
