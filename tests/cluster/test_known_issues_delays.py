@@ -88,7 +88,9 @@ def test_failure_of_a_rack_near_saturation_delays_no_write_by_a_second(new_clust
     peak_writes = run_bench(new_cluster, "--duration=10", "--clients=32")["writes"]
     rate = 0.95 * peak_writes["successes"] * BATCH_SIZE / 10
     with concurrent.futures.ThreadPoolExecutor() as executor:
-        load = executor.submit(run_bench, new_cluster, "--duration=30", f"--events-per-second={rate}")
+        load = executor.submit(
+            run_bench, new_cluster, "--duration=30", f"--events-per-second={rate}"
+        )
         time.sleep(3)
         new_cluster.kill_processes(*(name for name in nodes if nodes[name]["rack"] == racks[0]))
     longest_wait_ms = load.result()["writes"]["longest_wait_ms"]
