@@ -126,7 +126,8 @@ It now watches the commits too.
 
 | option | outcome |
 |---|---|
-| **The writer sends the latency of its last call to the coordinator with the next part** | Chosen. Every donor gets it, whichever machine is slow. It is an optional field. |
+| **While it paces a transfer, the writer says with each part whether its last call to the coordinator was slow** | Chosen. Every donor gets it, whichever machine is slow. It is an optional field. |
+| The writer always sends that latency | Built first. Its five bytes changed the run of `OverloadTest`, which then met [an open bug](bugs/light-producer-joins-the-flood.md). |
 | Each replica times an insert part from its sync to its listing | Not built. A follower learns of a commit from the next part or heartbeat, so at a low rate that measures the rate. |
 | Pacing every recipient by its own syncs | Not built. A seeding node has no steady value, and etcd's disk may be a third machine's. |
 

@@ -305,8 +305,8 @@ Task<Status> Replica::FillVote(Task<Status> is_holder, proto::HoldResponse& resp
 
 Task<Status> Replica::StoreInsertPart(proto::ReplicateRequest request) {
   peers_.RecordWrite();
-  if (const uint64_t latency_us = request.commit_latency_us(); latency_us > 0) {
-    context_.transfers->GetPacer().RecordCommit(1us * std::min<uint64_t>(latency_us, 1h / 1us));
+  if (request.has_was_commit_slow()) {
+    context_.transfers->GetPacer().RecordPeerCommit(request.was_commit_slow());
   }
   CO_ASSIGN_OR_RETURN(auto part, Part::OpenFromMemory(std::move(*request.mutable_part())));
   const PartInfo& info = part->GetInfo();

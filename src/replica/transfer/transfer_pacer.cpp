@@ -50,9 +50,13 @@ Duration SelectGreatest(std::vector<Duration> values, size_t skipped_count) {
 
 }  // namespace
 
-void LatencyMonitor::AddSample(Duration latency, bool is_steady) {
+void LatencyMonitor::CountSample(bool is_slow) {
   ++sample_count_;
-  if (latency > limit_) ++slow_sample_count_;
+  if (is_slow) ++slow_sample_count_;
+}
+
+void LatencyMonitor::AddSample(Duration latency, bool is_steady) {
+  CountSample(IsSlow(latency));
   if (!is_steady) return;
   steady_window_.push_back(latency);
   if (steady_window_.size() < kWindowSampleCount) return;
@@ -95,6 +99,11 @@ void TransferPacer::RecordLookup(Duration latency) {
 void TransferPacer::RecordSync(Duration latency) {
   syncs_.AddSample(latency, IsSteady());
   last_sync_time_ = clock_.GetTime();
+}
+
+std::optional<bool> TransferPacer::RecordCommit(Duration latency) {
+  commits_.AddSample(latency, IsSteady());
+  return IsIdle(clock_.GetTime()) ? std::nullopt : std::optional(commits_.IsSlow(latency));
 }
 
 bool TransferPacer::HasRecentSyncs() const {

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <list>
+#include <optional>
 #include <vector>
 
 #include "manifest/topology.h"
@@ -20,6 +21,9 @@ class LatencyMonitor {
 
   // is_steady: no transfer, or only one at the lowest rate, can have delayed the request.
   void AddSample(Duration latency, bool is_steady);
+  // For a request that another monitor has judged.
+  void CountSample(bool is_slow);
+  bool IsSlow(Duration latency) const { return latency > limit_; }
   bool HasSamples() const { return sample_count_ > 0; }  // In the current interval.
   // Returns the share of the samples since the last call that were slow.
   double FinishInterval();
@@ -57,8 +61,10 @@ class TransferPacer {
   void RecordLookup(Duration latency);
   void RecordSync(Duration latency);
   // latency is of a writer's call to the coordinator. It shows the load on etcd's disks, which may
-  // be those of a recipient.
-  void RecordCommit(Duration latency) { commits_.AddSample(latency, IsSteady()); }
+  // be those of a recipient. While the pacer is in use, returns whether the call was slow, for the
+  // other donors' RecordPeerCommit.
+  std::optional<bool> RecordCommit(Duration latency);
+  void RecordPeerCommit(bool is_slow) { commits_.CountSample(is_slow); }
   // Whether the node has stored an insert part in the last seconds.
   bool HasRecentSyncs() const;
   // Slow syncs and commits do not lower the rate at its next adjustment, because no client waits

@@ -83,13 +83,13 @@ Task<Status> CommitChain::TryCommit(LinkHandle link) {
   receipts_.AddPart(link->identity.id, link->receipts);
   HolderPoll poll(context_.runtime.clock, votes_);
   poll.AddVote(peers_.MakeOwnVote(StorePart(link->part, link->head_version)));
-  const Duration commit_latency = std::exchange(unreported_latency_, {});
+  const std::optional<bool> was_commit_slow = std::exchange(was_commit_slow_, {});
   for (Peer* peer : peers_.GetPeers()) {
     if (!peers_.ShouldSendParts(*peer)) continue;
     proto::ReplicateRequest request;
     request.mutable_part()->assign(link->part->GetMemoryBytes());
     request.set_expected_head_version(link->head_version);
-    request.set_commit_latency_us(commit_latency / 1us);
+    if (was_commit_slow) request.set_was_commit_slow(*was_commit_slow);
     for (const auto& [write_id, inserted_count] : link->receipts) {
       proto::WriteReceipt& receipt = *request.add_receipts();
       receipt.set_write_id(write_id);
@@ -146,8 +146,7 @@ Task<StatusOr<proto::CommitOutcome>> CommitChain::SendCommit(proto::CommitReques
   const TimePoint now = context_.GetTime();
   if (outcome.ok()) {
     commit_latency_.AddSample(send_time, now);
-    unreported_latency_ = now - send_time;
-    context_.transfers->GetPacer().RecordCommit(unreported_latency_);
+    was_commit_slow_ = context_.transfers->GetPacer().RecordCommit(now - send_time);
   }
   if (route.relay_node_id != 0 && now - send_time >= route.hedge_delay) {
     direct_end_time_ = now + kDirectCommitDuration;

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "replica/peers/peer_group.h"
@@ -68,7 +69,7 @@ class CommitChain {
   WriteReceipts receipts_{context_.runtime.clock, context_.topology, state_};
   std::list<Link> links_;
   LatencyEstimate commit_latency_;                // Of the calls to the coordinator, by any route.
-  Duration unreported_latency_{};                 // Of the last such call, until the peers get it.
+  std::optional<bool> was_commit_slow_;           // For the next ReplicateRequest.
   TimePoint direct_end_time_ = TimePoint::min();  // Until then no commit takes a relay.
   Signal changed_;
   TaskScope votes_;
