@@ -247,6 +247,15 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
   CO_RETURN_IF_ERROR(inserted_counts.status());
   std::vector<WriteReceipts::Lookup> receipts(segment_count);
   const bool has_committed = std::ranges::max(*inserted_counts) > 0;
+  // The reply to a commit brings the cutoff. Without one, only a recent sync does.
+  const TimePoint min_sync_time = arrival_time - kMaxCutoffAge;
+  const auto has_recent_sync = [&] { return state_.GetCurrentTime() >= min_sync_time; };
+  if (!has_committed && !has_recent_sync()) {
+    session_.RequestCurrentTime(min_sync_time);
+    co_await state_.GetChangeSignal().WaitUntil(
+        context_.runtime.clock, std::min(context_.GetTime() + kCommitTimeout, caller.GetDeadline()),
+        [&] { return has_recent_sync() || !session_.GetLastError().ok(); });
+  }
   // Erased rows need no holder, but a shard without a quorum acknowledges nothing.
   if (!has_committed || !batch->GetStoredHashRange().IsEmpty()) {
     CO_ASSIGN_OR_RETURN(Confirmation confirmation,
@@ -257,8 +266,7 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
     }
     CO_RETURN_IF_ERROR(CheckNoLossSince(state_, first_checked_version));
   }
-  // The reply to a commit brings the cutoff. Without one, only a recent sync does.
-  if (!has_committed && state_.GetCurrentTime() < arrival_time - kMaxCutoffAge) {
+  if (!has_committed && !has_recent_sync()) {
     co_return MakeError(StatusCode::kUnavailable,
                         "the writer of shard {} has not heard from a coordinator for {} ms",
                         state_.GetShardId(), kMaxCutoffAge / 1ms);
@@ -409,7 +417,7 @@ Task<Status> Writer::RecountErasedRows(RowBatch& batch, TimePoint arrival_time) 
   const TimePoint min_time = arrival_time + 1ns;
   session_.RequestCurrentTime(min_time);
   const bool is_counted = co_await state_.GetChangeSignal().WaitUntil(
-      context_.runtime.clock, context_.GetTime() + kMaxCutoffAge,
+      context_.runtime.clock, context_.GetTime() + kCommitTimeout,
       [&] { return state_.GetFreshTime() >= min_time && DropErasedRows(state_, batch).ok(); });
   if (is_counted) co_return OkStatus();
   co_return MakeError(StatusCode::kUnavailable,

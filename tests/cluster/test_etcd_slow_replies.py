@@ -1,12 +1,10 @@
-"""Link faults that stop a cluster. See docs/known-issues.md."""
+"""Writes while etcd takes over a second to answer."""
 
 from harness.events import make_batch
-from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.network import start_isolated_cluster
 from harness.waiting import wait_until
 
 
-@mark_known_issue("duplicates need a sync that was sent within a second, and do not wait for one")
 def test_resend_is_acknowledged_while_etcd_is_slow(tmp_path):
     with start_isolated_cluster(tmp_path / "cluster", 1) as cluster:
         api, events = cluster.get_api(), make_batch(5)
@@ -20,5 +18,4 @@ def test_resend_is_acknowledged_while_etcd_is_slow(tmp_path):
             )
             for _ in range(3):
                 response = api.post_events(events)
-                with expect_known_issue():
-                    assert response.status_code == 200, response.body
+                assert response.status_code == 200, response.body
