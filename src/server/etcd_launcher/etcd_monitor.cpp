@@ -106,6 +106,10 @@ Task<> EtcdMonitor::PollMember(std::string endpoint, Member& member) {
       RecordNames(*list);
       co_await RefreshVariables(endpoint, member);
     } else {
+      if (!absl::IsDeadlineExceeded(list.status()) &&
+          GetReason(list.status()) != ErrorReason::kNoEtcdLeader) {
+        member.variables.clear();  // The run may have ended.
+      }
       down_time = std::min(down_time, clock.GetTime() + kMinDownDuration);
       if (clock.GetTime() >= down_time) member.is_up = false;
       if (!HasQuorum() && member.probe.IsEmpty()) member.probe.Spawn(ProbeProcess(member));
@@ -282,11 +286,11 @@ void EtcdMonitor::AddClusterStatus(proto::ClusterStatusResponse& status) const {
 // Each start of a launcher changes the leader, so one request in each term is enough.
 Task<> EtcdMonitor::RefreshVariables(std::string endpoint, Member& member) {
   const uint64_t term = leadership_.GetTerm(endpoint);
-  if (term == 0 || term == member.variables_term) co_return;
-  member.variables.clear();
+  if (term != 0 && term == member.variables_term && !member.variables.empty()) co_return;
   StatusOr<std::string> text = co_await FetchVariables(runtime_, endpoint, tls_);
-  member.variables_term = text.ok() ? term : 0;
-  if (text.ok()) member.variables = *std::move(text);
+  if (!text.ok()) co_return;
+  member.variables_term = term;
+  member.variables = *std::move(text);
 }
 
 // A launcher does not register, but its etcd publishes the command line of the current run. A
@@ -295,10 +299,10 @@ Task<> EtcdMonitor::CheckLauncher(std::string endpoint, ClusterVersion version,
                                   std::set<std::string>& older_endpoints,
                                   std::set<std::string>& unknown_endpoints) {
   StatusOr<std::string> text = co_await FetchVariables(runtime_, endpoint, tls_);
-  if (const auto member = members_.find(endpoint); absl::IsDeadlineExceeded(text.status()) &&
-                                                   member != members_.end() &&
-                                                   !member->second.variables.empty()) {
-    text = member->second.variables;
+  if (const auto member = members_.find(endpoint); member != members_.end()) {
+    std::string& variables = member->second.variables;
+    if (!absl::IsDeadlineExceeded(text.status())) variables = text.value_or("");
+    if (!variables.empty()) text = variables;
   }
   if (!text.ok()) {
     unknown_endpoints.insert(endpoint);
