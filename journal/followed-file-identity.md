@@ -64,7 +64,23 @@ In each case two histories leave the same files, and need opposite results.
   and a buffered writer can hold the rest for any time. Rejecting it is safe in both, but every log of one width would then lose a valid event to the rejects file at each rotation.
 - **Another, empty file has the name of the empty live file after a stop.** The directory was copied, or the file was written and then deleted. A copy need not keep times, and the
   file may have grown since. So it is a gap, which skips nothing.
-- **A file that is written and deleted during a stop.** If the file that the checkpoint knows is gone, that is a gap. Otherwise, with dates as names or with
-  `copytruncate` of a file that was empty, the directory equals one in which nothing was written. Only a gap at every restart would be safe.
-- **`scans.2.log` grows beside `scans.log`.** It is another log, or a rotation that one of this log's processes still has open. Skipping it would lose lines in the
-  second history. In the first, reading it stores real events, which are duplicates if their own command has the same flags. So it is read.
+- **A file that is written and deleted during a stop.** If the file that the checkpoint knows is gone, that is a gap. So this needs a newer file to be deleted while an older one stays,
+  which no rotation tool does, or `copytruncate` of a file that was empty. A reviewer showed that a restart can see that some rotation has happened, but the number of rotations is in no file:
+
+  | evidence | why it does not decide |
+  |---|---|
+  | Any rotation during a stop | It is the ordinary case, which must exit with 0. |
+  | The successor is born long after the known file's rename | So it is if the writer creates its file at its next line. Compression replaces the inode, and with it the time of the rename. |
+  | A number is absent | logrotate has such a hole within each rotation, numbers ascend in some tools, and dates have holes on idle days. It could show a part of the cases, and was not built. |
+
+## Another writer's `scans.2.log`
+
+I first held this undecidable too: the file may be a rotation that a process of this log still has open. A reviewer noted that the command need not decide, since it can refuse.
+
+| option | result |
+|---|---|
+| Read it only if it appears together with a rotation of the live file | logrotate rotates both logs together. |
+| Remember the name as another log's | A wrong guess would skip later rotations. |
+| **Read such names once this log has had one** | Chosen. The evidence is the inode or the first record of a file that was live, or a compressed file with such a name. |
+
+The checkpoint keeps the result, and later evidence overrides it. If the known file is missing when such files first appear, they are read, because it may have been rotated among them.

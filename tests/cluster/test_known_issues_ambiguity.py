@@ -7,10 +7,11 @@ import pytest
 
 from harness.cluster import reserve_cluster
 from harness.erasure import erase_shipments
-from harness.events import encode_ndjson, make_batch, make_event, make_timeline
+from harness.events import encode_ndjson, make_batch, make_event, make_shipment_id, make_timeline
 from harness.input_formats import encode_events
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.operations import run_operation
+from harness.waiting import wait_until
 from test_ingest_follow import Log, stop_command, wait_for_timeline
 
 pytestmark = pytest.mark.soak
@@ -18,7 +19,10 @@ pytestmark = pytest.mark.soak
 
 def store_cut_row(api, tmp_path, shipment_ids, cut_id):
     """Truncate a log of shipment_ids, and lose the first byte of the row of cut_id."""
-    log, events = Log(tmp_path, api.url), list(map(make_event, [*shipment_ids, cut_id, "678"]))
+    log, events = (
+        Log(tmp_path, api.url),
+        list(map(make_event, [*shipment_ids, cut_id, make_shipment_id()])),
+    )
     header, *rows = encode_events(events, "csv").splitlines(keepends=True)
     log.append_text(header + "".join(rows[:-2]))
     with log.follow_file() as command:
@@ -75,16 +79,15 @@ def test_log_that_is_written_and_deleted_during_a_stop_is_a_gap(api, tmp_path):
         assert "gap" in command.read_stderr()
 
 
-@mark_known_issue("it looks like a rotation that a process of this log still has open")
 def test_numbered_log_of_another_writer_is_not_read(api, tmp_path):
     log, events, [other_event] = Log(tmp_path, api.url), make_timeline(1), make_batch(1)
     with log.follow_file() as command:
         (tmp_path / "scans.2.log").write_text(encode_ndjson([other_event]))
         log.append_text(encode_ndjson(events))
         wait_for_timeline(api, command, events)
-        stop_command(command)
-    with expect_known_issue():
-        assert api.get_timeline(other_event["shipment_id"])["events"] == []
+        wait_until(lambda: "scans.2.log is not read" in command.read_stderr(), "the gap")
+        stop_command(command, expected_exit_code=1)
+    assert api.get_timeline(other_event["shipment_id"])["events"] == []
 
 
 @mark_known_issue("until its source acts, a clone looks like the replacement of a lost cluster")
