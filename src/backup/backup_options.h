@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/bytes.h"
+#include "common/status.h"
 
 namespace waybill {
 
@@ -16,6 +17,8 @@ struct BackupOptions {
   uint64_t max_pinned_bytes = 256 * kMiB;
   // For s3:// locations; may be null. A copy of it outlives the jobs of the node.
   std::shared_ptr<BackupStorage> buckets;
+  // Fails if more bytes in that directory could exhaust the node's memory. Blocks. May be null.
+  Status (*check_headroom)(const std::string& path) = nullptr;
 };
 
 }  // namespace waybill

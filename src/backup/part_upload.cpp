@@ -6,6 +6,7 @@
 #include "backup/backup_locks.h"
 #include "backup/encoded_part_reader.h"
 #include "common/log.h"
+#include "manifest/backup_features.h"
 #include "part/part_stream.h"
 #include "storage/layout.h"
 
@@ -13,6 +14,7 @@ namespace waybill {
 namespace {
 
 constexpr uint64_t kChunkBytes = 512 * kKiB;
+constexpr uint64_t kHeadroomCheckIntervalBytes = 8 * kChunkBytes;
 
 // Verifies the consecutive chunks of a part.
 class ChunkVerifier {
@@ -112,6 +114,13 @@ Status ReportSourceError(const BackupTaskContext& context, PartId id, const Stat
                    error);
 }
 
+Task<Status> CheckHeadroom(const BackupTaskContext& context) {
+  const std::string path = context.directory.GetPath();
+  if (context.options.check_headroom == nullptr || IsBucketLocation(path)) co_return OkStatus();
+  co_return co_await context.worker.RunJob(
+      [check = context.options.check_headroom, path] { return check(path); });
+}
+
 // Passes the result of read(part) to write(*staged, bytes).
 template <typename Read, typename Write>
 Task<Status> CopyBytes(const BackupTaskContext& context, const std::shared_ptr<const Part>& part,
@@ -156,6 +165,8 @@ Task<Status> UploadPart(const BackupTaskContext& context, std::shared_ptr<const 
   CO_RETURN_IF_ERROR(co_await CopyBytes(context, part, staged, read_index, &StagedPart::OpenFile));
   for (uint64_t offset = 0; offset < info.byte_count; offset += kChunkBytes) {
     const uint64_t size = std::min(kChunkBytes, info.byte_count - offset);
+    if (offset % kHeadroomCheckIntervalBytes == 0)
+      CO_RETURN_IF_ERROR(co_await CheckHeadroom(context));
     co_await context.AcquireBytes(size);
     const auto read_chunk = [offset, size](const Part& source) {
       return source.ReadEncodedBytes(offset, size, OpenMode::kReadDirect);

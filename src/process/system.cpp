@@ -4,9 +4,11 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sched.h>
 #include <sys/file.h>
 #include <sys/resource.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -20,6 +22,50 @@
 #include "common/bytes.h"
 
 namespace waybill {
+namespace {
+
+struct MemoryGroup {
+  std::string path;
+  bool is_version_2 = false;
+  uint64_t limit_bytes = 0;
+};
+
+// The cgroups of this process, and their ancestors.
+std::vector<MemoryGroup> ListLimitedMemoryGroups() {
+  std::vector<MemoryGroup> groups;
+  const std::string lines = ReadWholeFile("/proc/self/cgroup").value_or("");
+  for (const absl::string_view line : absl::StrSplit(lines, '\n')) {
+    // A hierarchy's id, its controllers, which cgroup v2 omits, and the group's path.
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
+    if (fields.size() < 3 || (!fields[1].empty() && fields[1] != "memory")) continue;
+    const char* const file_name = fields[1].empty() ? "memory.max" : "memory.limit_in_bytes";
+    for (std::filesystem::path name = fields[2];; name = name.parent_path()) {
+      MemoryGroup group{fmt::format("/sys/fs/cgroup/{}{}/", fields[1], name.string()),
+                        fields[1].empty()};
+      const auto text = ReadWholeFile(group.path + file_name);
+      if (text.ok() && absl::SimpleAtoi(*text, &group.limit_bytes))
+        groups.push_back(std::move(group));
+      if (!name.has_relative_path()) break;
+    }
+  }
+  return groups;
+}
+
+// The anonymous memory and the tmpfs files.
+uint64_t CountUnreclaimableBytes(const MemoryGroup& group) {
+  const std::string lines = ReadWholeFile(group.path + "memory.stat").value_or("");
+  uint64_t byte_count = 0;
+  for (const absl::string_view line : absl::StrSplit(lines, '\n')) {
+    const std::pair<std::string, std::string> entry = absl::StrSplit(line, ' ');
+    const auto& [name, text] = entry;
+    const bool is_counted = group.is_version_2 ? name == "anon" || name == "shmem"
+                                               : name == "total_rss" || name == "total_shmem";
+    if (uint64_t value = 0; is_counted && absl::SimpleAtoi(text, &value)) byte_count += value;
+  }
+  return byte_count;
+}
+
+}  // namespace
 
 Status MakeSystemError(std::string_view operation, std::string_view object) {
   const int error = errno;
@@ -174,21 +220,23 @@ size_t CountProcessors() {
 
 uint64_t GetMemoryLimitBytes() {
   uint64_t limit = uint64_t(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
-  const std::string groups = ReadWholeFile("/proc/self/cgroup").value_or("");
-  for (const absl::string_view line : absl::StrSplit(groups, '\n')) {
-    // A hierarchy's id, its controllers, which cgroup v2 omits, and the group's path.
-    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
-    if (fields.size() < 3 || (!fields[1].empty() && fields[1] != "memory")) continue;
-    const char* const file_name = fields[1].empty() ? "memory.max" : "memory.limit_in_bytes";
-    for (std::filesystem::path group = fields[2];; group = group.parent_path()) {
-      const auto text = ReadWholeFile(
-          fmt::format("/sys/fs/cgroup/{}{}/{}", fields[1], group.string(), file_name));
-      uint64_t group_limit = 0;
-      if (text.ok() && absl::SimpleAtoi(*text, &group_limit)) limit = std::min(limit, group_limit);
-      if (!group.has_relative_path()) break;
-    }
-  }
+  for (const MemoryGroup& group : ListLimitedMemoryGroups())
+    limit = std::min(limit, group.limit_bytes);
   return limit;
+}
+
+Status CheckTmpfsHeadroom(const std::string& path) {
+  struct statfs status{};
+  if (statfs(path.c_str(), &status) != 0 || status.f_type != TMPFS_MAGIC) return OkStatus();
+  for (const MemoryGroup& group : ListLimitedMemoryGroups()) {
+    const uint64_t byte_count = CountUnreclaimableBytes(group);
+    if (byte_count <= group.limit_bytes / 4 * 3) continue;
+    return MakeError(StatusCode::kResourceExhausted,
+                     "{} is on a tmpfs, whose files count as the memory of the process that wrote "
+                     "them, and its cgroup uses {} of {} MiB; remove those files, and use a disk",
+                     path, byte_count >> 20, group.limit_bytes >> 20);
+  }
+  return OkStatus();
 }
 
 }  // namespace waybill

@@ -62,6 +62,8 @@ const std::atomic<bool>& InstallStopFlag();
 
 // The machine's memory, or the lower limit of a cgroup of this process.
 uint64_t GetMemoryLimitBytes();
+// Fails if path is on a tmpfs, and further files there could exceed such a limit. Blocks.
+Status CheckTmpfsHeadroom(const std::string& path);
 // Those on which this process may run.
 size_t CountProcessors();
 

@@ -234,6 +234,7 @@ Status ResolveNodeConfig(NodeConfig& config) {
                                             "--http-advertise", http_address));
   RETURN_IF_ERROR(CheckNodeSecurity(config));
   ASSIGN_OR_RETURN(options.backup.buckets, ConfigureBucketStorage(config.s3));
+  options.backup.check_headroom = &CheckTmpfsHeadroom;
   options.http_url = MakeUrl(http_address, config.security.UsesTls());
   options.should_preconnect = config.security.UsesTls();
   options.access.has_tls = config.security.UsesTls();
