@@ -179,7 +179,9 @@ std::optional<ServerResponse> Gateway::PrepareCall(const RouteMatch& match, Serv
     call->scope = KeyScope(FindRequestKey(request, topology));
   }
   if (auto refusal = CheckBodyFormat(*route, *call)) return refusal;
-  if (const Status status = call->parameters.AddQueryString(query); !status.ok()) {
+  // Chat and mail programs append parameters to a link.
+  const std::string_view used_query = route->handler == ServeOperatorPage ? "" : query;
+  if (const Status status = call->parameters.AddQueryString(used_query); !status.ok()) {
     return MakeErrorResponse(status);
   }
   // A command only waits for the node to start, and so must not delay its stop.

@@ -72,6 +72,7 @@ def test_files_and_headers(api):
     for path, media_type in [
         ("/ui", "text/html"),
         ("/ui/", "text/html"),
+        ("/ui?utm_source=chat", "text/html"),
         ("/ui/main.js", "text/javascript"),
         ("/ui/page.css", "text/css"),
     ]:
