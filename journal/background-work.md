@@ -81,6 +81,14 @@ So the median rises by up to 1.8 times instead of 5, apart from one run in which
 the steady one. The consumers' own process shared the two CPUs, and the catch-up ran near the floor of five pages a second. A notification instead of polls was not built: under load every
 shard has changes at every poll.
 
+The same tester then found that the floor of 50,000 changes a second let one mirror [fall behind for good](bugs/paced-feed-falls-behind.md). The floor now follows the write rate.
+
+| option | outcome |
+|---|---|
+| A fixed floor of a quarter of a core | Not built. It is too low for one consumer of 48 shards, and 36 cores on 144 nodes. |
+| A pause only while writes exceed a latency | Not built. The goal is relative to a steady latency, which consumers that always run are part of. |
+| **Each hash range gets 1.5 times its write rate from each node, for cursors with an open window** | Chosen. Its consumers share that, so partitions together cost as much as one consumer. A node extrapolates the rate from its own replicas. |
+
 ## The roll
 
 Earlier runs had two unexplained signs: writes waited while a fifth of the CPU time was idle, and waited less in the second half of a roll. A roll at 6 x 3 repeated both.

@@ -7,4 +7,4 @@
 - **Tried:** Each in 16 seeds. A sparse flow first in the queue, and its bypass at any service time: the same 4 failures, because the new connection is not sparse. Discarding refused bodies a few
   for each poll: 3 failures, because the admitted bodies stall the loop. In 8 seeds, not blaming the disk while the loop is starved: 2 failures, and as many moves of the role.
 - **Rejected by reasoning:** Not counting a loop's own work as slowness. A writer whose gateway alone is flooded should give up its role.
-- **Test:** `OverloadTest.KnownIssueLightProducerWaitsAfterAFailure`, and `test_busy_writer_does_not_call_itself_slow` for the first half of the cause.
+- **Test:** `test_light_producer_is_served_beside_a_flood_on_its_address`, and `test_busy_writer_does_not_call_itself_slow` for the first half of the cause.

@@ -332,6 +332,8 @@ class Node::Implementation {
       return router_.GetWriteRouter().HasRecentWrites() ||
              context_->transfers->GetPacer().HasRecentSyncs();
     });
+    router_.GetChangeReader().GetRateFloor().SetRowCounter(
+        [this] { return context_->counters.estimated_inserted_row_count; });
     if (options_.max_busy_query_call_count == 0) {
       queries_.SetQueryThreadCount(options_.query_thread_count);
     }

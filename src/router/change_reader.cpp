@@ -1,5 +1,7 @@
 #include "router/change_reader.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <deque>
 
@@ -216,15 +218,25 @@ Task<StatusOr<FeedPage>> ChangeReader::ReadPage(FeedCursor& cursor, uint32_t max
 Task<StatusOr<FeedPage>> ChangeReader::ReadPacedPage(FeedCursor& cursor, uint32_t max_row_count,
                                                      bool is_strong, TimePoint deadline,
                                                      TimePoint& start_time) {
-  const bool has_turn = co_await pacer_.WaitForStart(deadline);
+  const HashRange hash_range = cursor.GetHashRange();
+  const bool is_behind = std::ranges::any_of(cursor.positions, &proto::FeedPosition::has_window);
+  const TimePoint floor_time =
+      is_behind ? rate_floor_.ReservePage(hash_range, max_row_count, deadline) : deadline;
+  size_t unused_row_count = floor_time < deadline ? max_row_count : 0;
+  const absl::Cleanup release_rows = [&] { rate_floor_.ReleaseRows(hash_range, unused_row_count); };
+  const bool has_turn = co_await pacer_.WaitForStart(floor_time);
   start_time = clock_.GetTime();
   // A refused consumer would rejoin the queue at its tail, and might never get a page. This read is
   // not charged, because the pauses of many would add up without a bound.
-  if (!has_turn) co_return co_await ReadPage(cursor, max_row_count, is_strong);
+  if (!has_turn) {
+    StatusOr<FeedPage> page = co_await ReadPage(cursor, max_row_count, is_strong);
+    if (page.ok()) unused_row_count -= std::min(unused_row_count, page->row_count);
+    co_return page;
+  }
   CO_RETURN_IF_ERROR(CheckTopology(topology_));
   // It precedes the read, so that the other waiting consumers do not start together with this one.
-  pacer_.AddCpuTime(kCpuTimePerPage + kCpuTimePerShard * std::ssize(PartitionHashRange(
-                                                             *topology_, cursor.GetHashRange())));
+  pacer_.AddCpuTime(kCpuTimePerPage +
+                    kCpuTimePerShard * std::ssize(PartitionHashRange(*topology_, hash_range)));
   StatusOr<FeedPage> page = co_await ReadPage(cursor, max_row_count, is_strong);
   if (page.ok()) {
     pacer_.AddCpuTime(kCpuTimePerRow * int64_t(page->row_count) +

@@ -7,6 +7,7 @@
 
 #include "common/budget.h"
 #include "proto/changes.pb.h"
+#include "router/feed_rate_floor.h"
 #include "router/replica_reader.h"
 #include "runtime/background_pacer.h"
 
@@ -56,6 +57,8 @@ class ChangeReader {
     has_recent_writes_ = std::move(has_recent_writes);
   }
 
+  FeedRateFloor& GetRateFloor() { return rate_floor_; }
+
   // Returns the kReorder rows that give the stored copies of the events in rows their elements of
   // order_versions, where those are lower.
   Task<StatusOr<std::string>> MakeReorderRows(std::string_view rows,
@@ -69,7 +72,7 @@ class ChangeReader {
   static constexpr size_t kMemoryBytes = 96 * kMiB;
   static constexpr size_t kSmallPageBytes = kMiB;
 
-  // A mirror should not fall behind, so the feed yields later and less than an index does.
+  // Consumers wait for it, so the feed yields later and less than an index does.
   static constexpr BackgroundPacerOptions kPacerOptions{
       .target_delay = 400us, .max_pause_ratio = 63, .max_pause = 200ms};
 
@@ -78,6 +81,7 @@ class ChangeReader {
   ReplicaReader& reader_;
   std::function<bool()> has_recent_writes_ = [] { return false; };
   BackgroundPacer pacer_{clock_, kPacerOptions, [this] { return has_recent_writes_(); }};
+  FeedRateFloor rate_floor_{clock_};
   Budget read_budget_{kMaxReadCount};
   Budget memory_budget_{kMemoryBytes, kSmallPageBytes, (kMaxReadCount * kSmallPageBytes)};
 };

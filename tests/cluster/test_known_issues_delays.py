@@ -3,11 +3,13 @@
 import concurrent.futures
 import contextlib
 import os
+import subprocess
 import threading
 import time
 from pathlib import Path
 
 from harness.changes import Consumer
+from harness.commands import REPOSITORY_ROOT
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.small_cluster import run_bench, start_small_cluster
 
@@ -96,3 +98,16 @@ def test_failure_of_a_rack_near_saturation_delays_no_write_by_a_second(new_clust
     longest_wait_ms = load.result()["writes"]["longest_wait_ms"]
     with expect_known_issue():
         assert longest_wait_ms <= 1000
+
+
+@mark_known_issue("after a failure its new connection is in the flood's flow")
+def test_light_producer_is_served_beside_a_flood_on_its_address():
+    command = [
+        REPOSITORY_ROOT / "build/simulated_recovery_test",
+        "--gtest_also_run_disabled_tests",
+        "--gtest_filter=OverloadTest.DISABLED_ServesALightProducerWithEachSeed",
+    ]
+    output = subprocess.run(command, capture_output=True, text=True, check=False).stdout
+    assert "1 test from 1 test suite ran" in output
+    with expect_known_issue():
+        assert "light_max_latency" not in output

@@ -18,6 +18,8 @@ struct ReplicaCounters {
   }
 
   std::array<LatencyHistogram, CommitTrace::kStageNames.size()> commit_stages;
+  // The whole cluster's, extrapolated from the insert parts of this node's hash ranges.
+  double estimated_inserted_row_count = 0;
   uint64_t commit_retry_count = 0;
   uint64_t writer_takeover_count = 0;
   uint64_t queue_refusal_count = 0;          // Writes refused for a full queue.

@@ -1,5 +1,6 @@
 // The members of ShardState that track the local copies of listed and unlisted parts.
 #include <algorithm>
+#include <cmath>
 
 #include "common/log.h"
 #include "manifest/accepted_loss.h"
@@ -130,6 +131,9 @@ StatusOr<std::shared_ptr<const StoredPart>> ShardState::AddInsertPart(
   if (!context_.store.HasPart(info.id))
     RETURN_IF_ERROR(context_.store.GetDiskSpace().CheckNotFull());
   ASSIGN_OR_RETURN(auto stored, context_.store.AddPart(std::move(part)));
+  const double hash_share = std::ldexp(double(GetHashRange().last - GetHashRange().first) + 1, -64);
+  context_.counters.estimated_inserted_row_count +=
+      double(info.row_count) / (hash_share * double(context_.shard_states.size()));
   if (live == nullptr) {
     unlisted_parts_[info.id] = {.state = UnlistedPart::State::kPendingInsert,
                                 .entry = MakeUnlistedEntry(info),

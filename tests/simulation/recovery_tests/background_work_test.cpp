@@ -70,6 +70,26 @@ class BackgroundWorkTest : public OperationFixture {
     return *page_count;
   }
 
+  Task<> WriteBatches(int batch_row_count, Duration interval, int& row_count) {
+    for (TaskScope writes;; co_await SleepFor(clock_, interval)) {
+      std::string rows;
+      for (int index = 0; index < batch_row_count; ++index) {
+        AppendRow({.shipment_id = fmt::format("C{}", ++row_count), .time_us = kSimulatedEpochUs},
+                  rows);
+      }
+      writes.Spawn(SendRows(std::move(rows)));
+    }
+  }
+
+  // Adds the changes that it reads to row_count.
+  Task<> FollowFeed(std::shared_ptr<int> row_count) {
+    for (const auto cursor = std::make_shared<FeedCursor>(FeedCursor::MakeOldest({}));;) {
+      const auto count = co_await SimulatedCluster::CallNode<int>(
+          node_, [cursor](NodeProgram& program) { return ReadNextPage(program, cursor); });
+      *row_count += count.value();
+    }
+  }
+
   Server& node_ = *cluster_.GetNodes().front();
   TaskScope writers_;
 
@@ -88,6 +108,19 @@ class BackgroundWorkTest : public OperationFixture {
       co_await WriteEvents(*cluster_.GetNodes().back());
       co_await SleepFor(clock_, 50ms);
     }
+  }
+
+  Task<> SendRows(std::string rows) {
+    co_await SimulatedCluster::CallNode<WriteResult>(
+        *cluster_.GetNodes().back(),
+        [rows](NodeProgram& program) { return program.WriteRows(rows); });
+  }
+
+  static Task<int> ReadNextPage(NodeProgram& program, std::shared_ptr<FeedCursor> cursor) {
+    TimePoint start_time;
+    const auto page = co_await GetNodeRouter(program).GetChangeReader().ReadPacedPage(
+        *cursor, 500, /*is_strong=*/false, TimePoint::max(), start_time);
+    co_return page.ok() ? int(page->row_count) : 0;
   }
 
   static Task<Status> ReadFirstPage(NodeProgram& program, TimePoint deadline) {
@@ -165,6 +198,18 @@ TEST_P(BackgroundWorkTest, ConsumerGetsItsPageAtTheDeadline) {
   EXPECT_GE(CountPages(8, /*deadline=*/TimePoint::min()), 2 * paced_count);
 }
 
+TEST_P(BackgroundWorkTest, ConsumerKeepsUpWithTheWrites) {
+  StartContention();
+  int written_count = 0;
+  const auto read_count = std::make_shared<int>(0);
+  TaskScope load;
+  load.Spawn(WriteBatches(1000, 50ms, written_count));
+  RunFor(2s);
+  load.Spawn(FollowFeed(read_count));
+  RunFor(8s);
+  EXPECT_GE(*read_count, written_count * 9 / 10);
+}
+
 class SeedingBesideLogTest : public OperationFixture {
  protected:
   SeedingBesideLogTest()
@@ -230,7 +275,6 @@ TEST_P(SeedingBesideLogTest, SeedingYieldsToSlowCommits) {
   const uint64_t slow_rate = MeasureCopyRate();
   log_store_.GetOptions().latency = normal_latency;
   const uint64_t later_rate = MeasureCopyRate();
-  fmt::print("normal_rate={} slow_rate={} later_rate={}\n", normal_rate, slow_rate, later_rate);
   EXPECT_LT(slow_rate, normal_rate / 4);
   EXPECT_GT(later_rate, 2 * slow_rate);
 }

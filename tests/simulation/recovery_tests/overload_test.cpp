@@ -14,14 +14,13 @@ TEST(OverloadTest, KeepsTheRateAndServesALightProducer) {
   EXPECT_THAT(ListMissedTargets(run_scenario(kOverloadClientCount), control), testing::IsEmpty());
 }
 
-// An expected failure: see docs/known-issues.md. Any change of timing selects other seeds, and each
-// takes ten seconds, so it runs only on request.
-TEST(OverloadTest, DISABLED_KnownIssueLightProducerWaitsAfterAFailure) {
+// An expected failure, which test_known_issues_delays.py runs, because each seed takes ten seconds.
+TEST(OverloadTest, DISABLED_ServesALightProducerWithEachSeed) {
   for (uint64_t seed = 1; seed <= 64; ++seed) {
     ProgramFactory factory;
-    if (RunOverloadScenario(seed, kOverloadClientCount, factory).light_max_latency > 1s) return;
+    const OverloadFigures figures = RunOverloadScenario(seed, kOverloadClientCount, factory);
+    ASSERT_LE(figures.light_max_latency / 1ms, 1000) << "seed " << seed;
   }
-  FAIL() << "no seed exceeds 1 s: remove the known issue";
 }
 
 }  // namespace

@@ -75,6 +75,18 @@ INSTANTIATE_TEST_SUITE_P(Kinds, SlowNodeTest,
                                               kRoleNames[std::get<1>(info.param)]);
                          });
 
+// An expected failure: see docs/known-issues.md. The link's queue grows until the role has moved.
+TEST(SlowWriterTest, KnownIssueSaturatedLinkCostsOverHalfASecond) {
+  Duration longest_wait{};
+  for (uint64_t seed = 1; seed <= 20 && longest_wait <= 500ms; ++seed) {
+    LatencyFixture cluster(seed, kGatewayCount);
+    cluster.StartLoad(kFullLoadInterval, 2 * kFullLoadRowCount);
+    cluster.GetReplica(0).process.SetSlowness({.bytes_per_second = 2'500'000});
+    longest_wait = cluster.MeasureLatencies(kTransitionDuration).longest_wait;
+  }
+  EXPECT_GT(longest_wait / 1ms, 500) << "no seed shows it: expect at most 500 ms instead";
+}
+
 class WriterRoleTest : public testing::Test, protected LatencyFixture {
  protected:
   WriterRoleTest() : LatencyFixture(GetSeed(), /*gateway_count=*/1) {}
