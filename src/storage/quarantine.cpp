@@ -157,6 +157,19 @@ StatusOr<QuarantineEntry> Quarantine::FindEntry(std::string_view entry_id) const
   return MakeError(StatusCode::kNotFound, "{} has no entry {:?}", directory_, entry_id);
 }
 
+Status Quarantine::RemoveTemporaryFiles() const {
+  ASSIGN_OR_RETURN(const auto files, file_system_->ListDirectoryWithErrors(directory_));
+  const std::string suffix = std::string(kDataSuffix).append(kTemporarySuffix);
+  for (const DirectoryEntry& file : files) {
+    const auto id = RemoveSuffix(file.name, suffix);
+    // A file without a record is an operator's unfinished copy.
+    if (!id || !file.status.ok() || absl::IsNotFound(ReadRecord(*id).status())) continue;
+    RETURN_IF_ERROR(RemoveFileIfPresent(*file_system_, JoinPath(directory_, file.name)));
+    RETURN_IF_ERROR(MarkSyncResult(file_system_->SyncDirectory(directory_)));
+  }
+  return OkStatus();
+}
+
 Status Quarantine::RemoveEntries(const std::vector<QuarantineEntry>& entries) const {
   // A data file that outlived its record would count as imported.
   for (const std::string_view suffix : {kDataSuffix, kRecordSuffix}) {

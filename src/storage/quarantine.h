@@ -63,6 +63,9 @@ class Quarantine {
                                                      size_t max_count = SIZE_MAX) const;
   // entry_id may be any text: it is only compared with the listed names. Fails with kNotFound.
   StatusOr<QuarantineEntry> FindEntry(std::string_view entry_id) const;
+  // Durably removes the files of interrupted calls of AddBytes, whose sources still exist. No purge
+  // would find their rows. Call it before any other addition.
+  Status RemoveTemporaryFiles() const;
   // Durable. The entries must come from this quarantine, and may have been removed already.
   Status RemoveEntries(const std::vector<QuarantineEntry>& entries) const;
 

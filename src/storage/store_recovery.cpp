@@ -341,6 +341,7 @@ StatusOr<RecoveredStore> RecoverStore(FileSystem& file_system, const std::string
   RETURN_IF_ERROR(file_system.SyncDirectory(data_directory));
 
   const Quarantine quarantine(file_system, data_directory, cluster_id, formats);
+  RETURN_IF_ERROR(quarantine.RemoveTemporaryFiles());
   StoreScanner scanner(file_system, data_directory, cluster_id, formats.segment, quarantine,
                        wall_time_us, replaces_unreadable_files, store);
   RETURN_IF_ERROR(scanner.ListPartFiles());

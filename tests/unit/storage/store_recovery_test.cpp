@@ -108,6 +108,18 @@ TEST_F(StoreRecoveryTest, DescribesFilesAndRecordsAndDiscardsStagedFiles) {
   EXPECT_THAT(ListFiles("staging"), IsEmpty());
 }
 
+TEST_F(StoreRecoveryTest, DiscardsTheUnfinishedFileOfAQuarantineEntry) {
+  store->StartMaintenance();
+  store->QuarantineBytes(id, {}, "rows");
+  ASSERT_TRUE(world.RunTask(store->WaitForQuarantineMoves(TimePoint::max())));
+  const QuarantineEntry entry = ListQuarantine().at(0);
+  InsertFile(entry.path + ".tmp", "rows");
+  InsertFile("/data/quarantine/copy.data.tmp", "an operator's");
+  OpenStore();
+  EXPECT_THAT(ListFiles("quarantine"), ElementsAre(entry.path, testing::EndsWith(".record"),
+                                                   testing::EndsWith("copy.data.tmp")));
+}
+
 TEST_F(StoreRecoveryTest, QuarantinesDamageOnlyAfterMaintenanceStarts) {
   ASSERT_OK(AddDurably(part));
   ASSERT_OK(AddDurably(MakeTestPart(2)));
