@@ -9,6 +9,7 @@
 #include "event/erasure.h"
 #include "part/row_order.h"
 #include "repair/quarantine_restore.h"
+#include "repair/replica_order.h"
 #include "router/routing.h"
 
 namespace waybill {
@@ -200,9 +201,8 @@ Task<Status> OrderRestorer::CallShards(
     const proto::Shard& shard = GetShardForHash(*topology, *hash);
     const HashRange hash_range = FromProto(shard.hash_range());
     Status status = absl::UnimplementedError("no replica has the method");
-    for (const proto::ReplicaAssignment& replica : shard.replicas()) {
-      const Status result =
-          co_await send_request(hash_range, *topology->FindProcess(replica.node_id()));
+    for (const proto::Process* node : ListReachableNodesFirst(context_.rpc, *topology, shard)) {
+      const Status result = co_await send_request(hash_range, *node);
       if (!absl::IsUnimplemented(result)) status = result;
       if (status.ok()) break;
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "repair/replica_order.h"
 #include "replica/write/row_batch.h"
 #include "router/erasure_methods.h"
 
@@ -31,9 +32,9 @@ Task<Status> AskShards(Router& router, Method<Request, Response> method, std::st
     }
     ToProto(hash_range, request.mutable_hash_range());
     StatusOr<Response> response;
-    for (const auto& replica : topology->GetMessage().shards(int(shard_index)).replicas()) {
-      const proto::Process& node = *topology->FindProcess(replica.node_id());
-      response = co_await router.CallNode(method, node, request, kCallTimeout);
+    for (const proto::Process* node : ListReachableNodesFirst(
+             router.GetRpcClient(), *topology, topology->GetMessage().shards(int(shard_index)))) {
+      response = co_await router.CallNode(method, *node, request, kCallTimeout);
       if (response.ok()) break;
     }
     CO_RETURN_IF_ERROR(response.status());

@@ -80,6 +80,7 @@ class Router {
   const Topology* GetLastKnownTopology() const {
     return (topology_ ? topology_ : stored_topology_).get();
   }
+  const RpcClient& GetRpcClient() const { return rpc_; }
   // Calls one node, without failover. As RpcClient::Call, it sends request before it returns.
   template <typename Request, typename Response>
   Task<StatusOr<Response>> CallNode(Method<Request, Response> method, const proto::Process& node,
