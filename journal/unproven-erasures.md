@@ -62,8 +62,22 @@ would have to pass through coordinators of 4.0. But any two holders include the 
 its first turn, and the others at the start of their second. Nodes without a replica wait until the shard serves. The simulator found that case in
 2 of 1,500 seeds, once it required a recovery to keep the stamps of acknowledged events.
 
+## Later without a clock
+
+A failed attempt raises no head, so the next writer's order versions exceed it only if its clock is right. These were rejected by reasoning:
+
+| option | outcome |
+|---|---|
+| Compare the commit versions. | A confirmation gives an earlier event a new one, and a recovery keeps that of a failed attempt. Either would drop an acknowledged erasure. |
+| Give an erasure the head's order version plus one. | Then a failed event from before an acknowledged erasure counts as later, which any killed writer can leave. |
+| Let the coordinators' clocks vote, or keep a floor in their memory. | They share their hosts' clocks, and a restart loses the floor. |
+| **Compare the commit versions of events that were not inserted again.** | Chosen. The manifest keeps the last commit version of a confirmed shard. After a recovery, the parts of the erasure's own epoch serve instead. |
+
+The second option of the first table needed such a field to be exact. Here a missing value only removes a proof, so release 4.0 may drop it.
+
 ## Limits
 
+- The clocks still decide if the log has lost the later event too, if a merge has mixed it with reinserted rows, or if its coordinator ran 4.0.
 - A refused erasure that no replica has decided, and that covers no later event, still takes effect late, as any request without an answer may. It then
   removes only events that were first written before it.
 - Two writers can each replicate a part on one head, an erasure and then a covered event, before either commits. If the log loses the commit before a journal has

@@ -67,6 +67,8 @@ Manifest Manifest::MakeSuccessor(std::span<const Manifest* const> predecessors,
         std::max(successor.head_commit_version_, predecessor->head_commit_version_);
     successor.head_order_version_ =
         std::max(successor.head_order_version_, predecessor->head_order_version_);
+    successor.confirmed_commit_version_ =
+        std::max(successor.confirmed_commit_version_, predecessor->confirmed_commit_version_);
     successor.feed_start_version_ =
         std::max(successor.feed_start_version_, predecessor->feed_start_version_);
     for (const ManifestEntry& loss : predecessor->losses_) {
@@ -116,6 +118,7 @@ void Manifest::SetHeader(const proto::ManifestSnapshot& snapshot) {
   head_version_ = snapshot.head_version();
   head_commit_version_ = snapshot.head_commit_version();
   head_order_version_ = snapshot.head_order_version();
+  confirmed_commit_version_ = snapshot.confirmed_commit_version();
   feed_start_version_ = snapshot.feed_start_version();
   cutoff_us_ = ReadCutoff(snapshot);
   SetLosses(snapshot.losses());
@@ -132,6 +135,7 @@ void Manifest::FillHeader(proto::ManifestSnapshot& snapshot) const {
   snapshot.set_head_version(head_version_);
   snapshot.set_head_commit_version(head_commit_version_);
   snapshot.set_head_order_version(head_order_version_);
+  snapshot.set_confirmed_commit_version(confirmed_commit_version_);
   snapshot.set_feed_start_version(feed_start_version_);
   WriteCutoff(cutoff_us_, snapshot);
   for (const ManifestEntry& loss : losses_) ToProto(loss, snapshot.add_losses());
@@ -180,6 +184,7 @@ void Manifest::ReplayEdit(const proto::ShardEdit& edit) {
     head_version_ = edit.version();
     head_commit_version_ = edit.head_commit_version();
     head_order_version_ = edit.head_order_version();
+    if (edit.is_confirmed_insert()) confirmed_commit_version_ = head_commit_version_;
   }
 }
 

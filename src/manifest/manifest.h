@@ -78,6 +78,9 @@ class Manifest {
   // No row that was inserted in this epoch has a higher one.
   uint64_t GetHeadCommitVersion() const { return head_commit_version_; }
   uint64_t GetHeadOrderVersion() const { return head_order_version_; }
+  // When a row up to this one was inserted, the shard had no acknowledged part left to reinsert
+  // from this epoch.
+  uint64_t GetConfirmedCommitVersion() const { return confirmed_commit_version_; }
   LogIndex GetFeedStartVersion() const { return feed_start_version_; }
   const EntryMap& GetEntries() const { return entries_; }
   // The pointer is valid until the next edit.
@@ -124,6 +127,7 @@ class Manifest {
   LogIndex head_version_ = 0;
   uint64_t head_commit_version_ = 0;
   uint64_t head_order_version_ = 0;
+  uint64_t confirmed_commit_version_ = 0;
   LogIndex feed_start_version_ = 0;
   int64_t cutoff_us_ = kNoCutoff;
   // At most the last event time of each entry. A day's parts all end near its end, so the entries

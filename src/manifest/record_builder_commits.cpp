@@ -105,6 +105,9 @@ Decision<proto::CommitOutcome> RecordBuilder::DecideCommit(const proto::CommitRe
   if (commit.IsInsert()) {
     edits_.at(shard.id())->set_head_commit_version(request.commit_version());
     edits_.at(shard.id())->set_head_order_version(request.head_order_version());
+    edits_.at(shard.id())
+        ->set_is_confirmed_insert(state_.GetTopology()->HasFeature(kUndecidedPartsFeature) &&
+                                  !state_.MayLackUndecidedParts(shard.id()));
   }
   if (commit.is_attach) SetAttachHead(request, manifest);
   return proto::COMMIT_OUTCOME_COMMITTED;

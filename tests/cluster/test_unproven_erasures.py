@@ -4,9 +4,11 @@ import json
 import os
 import shutil
 import signal
+import time
 
 import pytest
 
+from harness.clocks import WRONG_CLOCK_PATH
 from harness.disk_faults import list_part_files, list_segment_files
 from harness.erasure import erase_shipments
 from harness.etcd import erase_etcd
@@ -48,10 +50,11 @@ def crash_processes(cluster, pids):
     cluster.kill_processes(*pids)
 
 
-def write_around_refused_erasure(cluster, writer_signal, should_crash=False):
+def write_around_refused_erasure(cluster, writer_signal, should_crash=False, environment=None):
     """Return the former writer, which has got writer_signal, and the other nodes.
 
     With should_crash, every process is killed before the last commit reaches a journal.
+    environment is that of one of the other nodes after the refusal.
     """
     cluster.get_api().save_events(EVENTS[:5])
     writer_name = get_writer_name(cluster)
@@ -63,8 +66,13 @@ def write_around_refused_erasure(cluster, writer_signal, should_crash=False):
         else:
             cluster.send_signal(writer_signal, writer_name)
             cluster.kill_processes(*other_names)
-    cluster.start_processes(*other_names)
+    if environment:
+        time.sleep(5)  # The coordinator forgets the former writer's clock.
+        cluster.run_command("local", "start", other_names[1], environment=environment)
+    cluster.start_processes(*other_names[: 1 if environment else 2])
     api, pids = cluster.get_api(other_names[0]), cluster.get_pids()
+    if environment:
+        time.sleep(3)  # The nodes learn that their clocks disagree.
     api.save_events(EVENTS[5:])
     if should_crash:
         crash_processes(cluster, pids)
@@ -82,6 +90,20 @@ def test_restart_of_the_cluster_commits_no_refused_erasure(cluster):
     _, other_names = write_around_refused_erasure(cluster, signal.SIGKILL)
     cluster.run_command("local", "down")
     cluster.start_processes(*cluster.list_processes().keys() - {other_names[1]})
+    api = cluster.get_api(other_names[0])
+    api.save_events(make_batch(1))
+    assert api.get_timeline("S1")["events"] == EVENTS
+
+
+@pytest.mark.parametrize("is_etcd_lost", [pytest.param(False, marks=pytest.mark.soak), True])
+def test_wrong_clock_hides_no_event_that_followed_a_refused_erasure(cluster, is_etcd_lost):
+    environment = {"LD_PRELOAD": WRONG_CLOCK_PATH, "WAYBILL_CLOCK_OFFSET_SECONDS": 120}
+    _, other_names = write_around_refused_erasure(cluster, signal.SIGKILL, environment=environment)
+    cluster.run_command("local", "down")
+    if is_etcd_lost:
+        recover_from_crash(cluster)
+    else:
+        cluster.start_processes(*cluster.list_processes().keys() - {other_names[1]})
     api = cluster.get_api(other_names[0])
     api.save_events(make_batch(1))
     assert api.get_timeline("S1")["events"] == EVENTS

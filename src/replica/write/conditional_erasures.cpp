@@ -14,15 +14,36 @@ struct Candidate {
   uint32_t row_index = 0;
   std::string row;
   int64_t min_order_version = INT64_MIN;  // Of the events that it must not cover.
+  uint64_t commit_version = 0;            // Of its attempt. 0 if it must not be compared.
+};
+
+struct CheckedPart {
+  VisiblePart visible;
+  uint64_t last_epoch = 0;  // Of its inserts.
 };
 
 // Borrows nothing, so a worker may outlive the request.
 struct ErasureCheck {
   std::vector<uint32_t> omitted_indexes;  // Of the rows that fail without a scan.
   std::vector<Candidate> candidates;
-  std::vector<VisiblePart> parts;
+  std::vector<CheckedPart> parts;
   int64_t cutoff_us = kNoCutoff;
+  uint64_t epoch = 0;
+  uint64_t confirmed_commit_version = 0;
 };
+
+// Order versions come from the writers' clocks, which may be wrong. Commit versions need no clock,
+// but a reinsertion may give an earlier event a higher one. So they count only for an event that
+// has committed in the erasure's own epoch, and not in the present confirmation.
+bool IsLaterEvent(const ErasureCheck& check, const Candidate& candidate, const CheckedPart& part,
+                  RowStamp event) {
+  if (int64_t(event.order_version) >= candidate.min_order_version) return true;
+  if (candidate.commit_version == 0 || event.commit_version < candidate.commit_version)
+    return false;
+  const uint64_t epoch = GetEpoch(candidate.commit_version);
+  return epoch < check.epoch ? part.last_epoch == epoch
+                             : event.commit_version <= check.confirmed_commit_version;
+}
 
 bool MayBeLost(const Manifest& manifest, const RowBatch& batch, RowView row) {
   const std::vector<ManifestEntry>& losses = manifest.GetLosses();
@@ -53,7 +74,8 @@ Status PinLaterParts(const ShardState& state, LogIndex version, ErasureCheck& ch
       return MayCoverEntry(candidate, part.entry);
     };
     if (part.stored) {
-      check.parts.push_back(part.Pin(state.GetErasureIndex().GetSet()));
+      check.parts.push_back(
+          {part.Pin(state.GetErasureIndex().GetSet()), GetEpoch(part.entry.insert_versions.last)});
     } else if (std::ranges::any_of(check.candidates, may_cover)) {
       return MakeError(StatusCode::kUnavailable,
                        "part {}, whose events the erasures may cover, is missing", id);
@@ -68,7 +90,9 @@ StatusOr<ErasureCheck> PrepareCheck(const ShardState& state, const RowBatch& bat
   if (is_from_backup) {
     RETURN_IF_ERROR(CheckNoPendingPart(state.GetManifest(), state.GetHashRange(), {}));
   }
-  ErasureCheck check{.cutoff_us = state.GetCutoff()};
+  ErasureCheck check{.cutoff_us = state.GetCutoff(),
+                     .epoch = GetEpoch(state.GetVersion()),
+                     .confirmed_commit_version = state.GetManifest().GetConfirmedCommitVersion()};
   for (uint32_t index = 0; index < batch.GetRows().size(); ++index) {
     const RowView row = batch.GetRows()[index];
     const uint64_t order_version = batch.FindOrderVersion(row).value_or(0);
@@ -80,6 +104,10 @@ StatusOr<ErasureCheck> PrepareCheck(const ShardState& state, const RowBatch& bat
     } else if (IsLowerOrder(kFirstClockOrder, order_version)) {
       // Release 4.0 has given a mirrored or restored erasure no order version to compare.
       check.candidates.push_back({index, std::string(row.GetBytes()), int64_t(order_version)});
+      // A salvage may have inserted the earlier events again without it.
+      if (!MayBeLost(state.GetManifest(), batch, row)) {
+        check.candidates.back().commit_version = batch.FindCommitVersion(row).value_or(0);
+      }
     }
   }
   RETURN_IF_ERROR(PinLaterParts(state, batch.erasure_check_version.value_or(0), check));
@@ -109,13 +137,12 @@ StatusOr<std::vector<uint32_t>> FindOmittedRows(const ErasureCheck& check, ReadM
                                                 std::pair<PartId, Status>& read_error) {
   std::vector<uint32_t> row_indexes = check.omitted_indexes;
   for (const Candidate& candidate : check.candidates) {
-    for (const VisiblePart& part : check.parts) {
+    for (const CheckedPart& part : check.parts) {
       const StatusOr<bool> covers_event = ScanForCoveredEvent(
-          RowView(candidate.row.data()), part, check.cutoff_us, mode, [&](RowStamp stamp) {
-            return int64_t(stamp.order_version) >= candidate.min_order_version;
-          });
+          RowView(candidate.row.data()), part.visible, check.cutoff_us, mode,
+          [&](RowStamp stamp) { return IsLaterEvent(check, candidate, part, stamp); });
       if (!covers_event.ok()) {
-        read_error = {part.part->GetInfo().id, covers_event.status()};
+        read_error = {part.visible.part->GetInfo().id, covers_event.status()};
         return MakeReadError(covers_event.status());
       }
       if (!*covers_event) continue;

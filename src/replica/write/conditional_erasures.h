@@ -2,7 +2,7 @@
 // which it commits them, as it checks for duplicates. See journal/unproven-erasures.md.
 //
 // - One from a backup must cover no event of the restore's target.
-// - An undecided one must cover no event with a later order version. Had it committed, it would
+// - An undecided one must cover no event that was written after it. Had it committed, it would
 //   have kept that event out. Its sender raises its version above the events of its own chain.
 // - A decided one must do the same, and be no later than an accepted loss at its hash. Had it
 //   committed, the shard would otherwise have it.

@@ -101,6 +101,18 @@ TEST_P(UnprovenErasureTest, UndecidedErasureIsOmittedOnlyForALaterCoveredEvent) 
   EXPECT_EQ(WriteRows(MakeEventRequest("erased")).erased_count(), 1);
 }
 
+TEST_P(UnprovenErasureTest, LaterEventNeedsNoCorrectClock) {
+  WriteRows(MakeEventRequest("erased"));
+  auto omitted_request = MakeReinsertion("kept", proto::ERASURE_EVIDENCE_UNDECIDED);
+  auto stored_request = MakeReinsertion("erased", proto::ERASURE_EVIDENCE_UNDECIDED);
+  for (proto::WriteRequest* request : {&omitted_request, &stored_request}) {
+    request->set_order_versions(0, request->order_versions(0) + 1h / 1us);
+  }
+  WriteRows(MakeEventRequest("kept"));
+  EXPECT_EQ(WriteRows(omitted_request).omitted_erasure_count(), 1) << "a later event is erased";
+  EXPECT_EQ(WriteRows(stored_request).inserted_count(), 1);
+}
+
 TEST_P(UnprovenErasureTest, DecidedErasureIsStoredOnlyAfterALossOfErasures) {
   const auto omitted_request = MakeReinsertion("kept", proto::ERASURE_EVIDENCE_DECIDED);
   const auto stored_request = MakeReinsertion("erased", proto::ERASURE_EVIDENCE_DECIDED);
