@@ -1,6 +1,5 @@
 """Rolling upgrades from the previous release, and rollbacks to it."""
 
-import datetime
 import json
 import shutil
 
@@ -37,36 +36,11 @@ from harness.upgrades import (
 from harness.waiting import wait_until
 
 RETENTION_DAYS = 20_000  # The recorded load's events are younger.
-# The most time between a quarantine entry and the log records of its cause.
-CAUSE_WINDOW = datetime.timedelta(seconds=5)
-STALL_MESSAGES = {"slow commit", "this machine is slow, and gives up its roles"}
 SKIP_REASON = find_skip_reason()
 
 
 def list_quarantine_entries(cluster):
     return cluster.run_json_command("quarantine", "list")["entries"]
-
-
-def has_lost_to_takeover(cluster, entry):
-    """A stall of a loaded machine causes a takeover, which leaves the old writer's parts in flight.
-
-    No other takeover may leave a part.
-    """
-    entry_time = datetime.datetime.fromisoformat(entry["time"])
-    logs = "".join(cluster.read_log(name) for name in cluster.list_processes("node"))
-    records = [json.loads(line) for line in logs.splitlines() if line.endswith("}")]
-    messages = {
-        record["message"]
-        for record in records
-        if abs(datetime.datetime.fromisoformat(record["time"]) - entry_time) <= CAUSE_WINDOW
-        and record.get("shard", entry["shard"]) == entry["shard"]
-    }
-    return (
-        entry["reason"] == "uncommitted"
-        and "can no longer commit" in entry["detail"]
-        and "taking over as the writer" in messages
-        and bool(messages & STALL_MESSAGES)
-    )
 
 
 def test_upgrades_and_rollbacks_during_maintenance(new_cluster, tmp_path):
@@ -116,9 +90,7 @@ def test_upgrades_and_rollbacks_during_maintenance(new_cluster, tmp_path):
         wait_until(lambda: CURRENT_PART_FORMAT in list_part_formats(cluster), "the new part format")
         assert cluster.get_pids() == pids
         entries = list_quarantine_entries(cluster)
-        assert initial_ids <= {entry["id"] for entry in entries}
-        for entry in entries:
-            assert entry["id"] in initial_ids or has_lost_to_takeover(cluster, entry), entry
+        assert {entry["id"] for entry in entries} == initial_ids, entries
 
 
 def test_rollback_reads_every_file_and_fills_an_empty_disk(new_cluster):
