@@ -295,11 +295,20 @@ def test_scan_keeps_the_rules_of_its_first_page_across_finalize(cluster):
     def read_page(**members):
         return api.run_query("/v1/query", query | members).parse_json()
 
+    def read_times(**members):
+        return [event["eta"] for event in read_page(**members)["events"]]
+
     restart_processes(cluster, get_previous_binary(), "node-3")
     old_page = cluster.get_api("node-3").run_query("/v1/query", query | {"limit": 1})
     old_cursor = old_page.parse_json()["next_cursor"]
+    wait_until(lambda: read_times() == times[::2], "the byte order on an upgraded gateway")
+    mixed_cursor = read_page(limit=1)["next_cursor"]
     restart_processes(cluster, BINARY_PATH, "node-3")
+    wait_until(lambda: read_times() == times, "the value order")
+    unfinalized_cursor = read_page(limit=1)["next_cursor"]
     finalize_upgrade(cluster)
     new_cursor = read_page(limit=1)["next_cursor"]
-    for cursor, expected_times in (old_cursor, times[2:]), (new_cursor, times[1:]):
-        assert [event["eta"] for event in read_page(cursor=cursor)["events"]] == expected_times
+    assert read_times(cursor=old_cursor) == times[2:]
+    assert read_times(cursor=mixed_cursor) == times[2:]
+    assert read_times(cursor=unfinalized_cursor) == times[1:]
+    assert read_times(cursor=new_cursor) == times[1:]

@@ -46,6 +46,7 @@ def test_unfinalized_reads_have_the_orders_of_version_4(cluster):
     assert decode_ndjson(cluster.run_command("export", *flags).stdout) == events
     response = api.send_request("GET", "/v1/export", None, TIMELINE_ORDER_HEADERS, **time_range)
     assert response.headers["Waybill-Cursor-Format"] == "e2"
+    assert decode_ndjson(response.body.decode()) == events
     # Such a client may compute a cursor that release 3 would take for one of its own order.
     assert api.get_response("/v1/export").headers["Waybill-Cursor-Format"] == "e1"
 
