@@ -1,5 +1,9 @@
 # A backup beside older releases was reported as whole
 
+**Status.** What was left needs a process of release 1 or 2, or a cluster version below 3, where release 4 does not serve. It
+remains on [the way through release 3](../../docs/upgrades.md#from-cluster-version-1-or-2-through-release-3), and has no test
+any more.
+
 - **Found by:** an independent model tester.
 - **Symptom:** Under a release 2 coordinator a backup lacked the events that expired while it ran. A
   release 1 node reused a damaged file. Both backups were done.
@@ -27,7 +31,7 @@
   fails it. Without an upgraded node, a backup fails if it reuses a part of an aborted one. After a takeover
   only the log's operations tell of that one, so a lost log can hide it. Each aborted backup in the log counts,
   of any directory: a model tester showed that a success in another directory had hidden one, and a damaged part was reused.
-- **Open:** No upgraded code runs if the coordinator, the copier and the committing node are all older. And
+- **Left in release 3:** No upgraded code runs if the coordinator, the copier and the committing node are all older. And
   `off` cannot save the events that an older coordinator has expired during a backup: it appends each step
   of the cutoff without asking any other process, and the older replicas follow the log. Refusing the backup
   would save none of them, since they expire all the same.

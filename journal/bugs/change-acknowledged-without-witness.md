@@ -1,5 +1,9 @@
 # An operator's change was acknowledged before a node had stored it
 
+**Status.** What was left needs a process of release 1 or 2, or a cluster version below 3, where release 4 does not serve. It
+remains on [the way through release 3](../../docs/upgrades.md#from-cluster-version-1-or-2-through-release-3), and has no test
+any more.
+
 A review of the manual found it. After a crash of all nodes, an old copy of etcd dropped an acknowledged
 operation, and nothing froze the log.
 
@@ -16,7 +20,7 @@ finishes that within 2 s. Two new fields in replies.
 **Limit.** The reply does not wait if the coordinator can call no upgraded node, because a lost admin key must be
 replaceable while the nodes are down.
 
-**Open.** An independent model tester found that a gateway of an older release ignores the failure, which is a new
+**Left in release 3.** An independent model tester found that a gateway of an older release ignores the failure, which is a new
 field of a successful reply (`test_release_2_node_does_not_acknowledge_an_unstored_operation`). Untried: an error status
 for such callers. kUnavailable would cause a takeover, and kResourceExhausted a 429 for a change that is in effect.
 

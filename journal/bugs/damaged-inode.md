@@ -1,5 +1,9 @@
 # One damaged inode failed every start of its node
 
+**Status.** What was left needs a process of release 1 or 2, or a cluster version below 3, where release 4 does not serve. It
+remains on [the way through release 3](../../docs/upgrades.md#from-cluster-version-1-or-2-through-release-3), and has no test
+any more.
+
 **Symptom.** An independent model tester found that two nodes that could not `stat` one part file
 each never started, which stopped the shard.
 
@@ -34,5 +38,5 @@ with a damaged segment.
 `test_segment_without_attributes_fails_the_start` required the failure beside healthy replicas, which was the bug.
 It now stops them first.
 
-**Open.** A fourth model tester found a safe refusal, for which no fix was tried. The start needs
+**Left in release 3.** A fourth model tester found a safe refusal, for which no fix was tried. The start needs
 `DescribeLosses`, which release 2 replicas lack (`test_node_skips_a_damaged_segment_beside_release_2_replicas`).

@@ -1,5 +1,8 @@
 # A failed export looked complete behind a proxy
 
+**Status.** Fixed where the node sees HTTP/1.0, also in `Via`: such an export needs `Waybill-Progress`, and the test passes.
+Behind a proxy without `Via` it is a [limit](../../docs/guarantees.md#limits).
+
 Found by an independent model tester.
 
 - **Symptom.** An HTTP/1.0 client of nginx or HAProxy got whole lines or an empty 200, and `waybill export` exited with 0.
@@ -16,11 +19,11 @@ Found by an independent model tester.
   in the documented body can show such a break behind an HTTP/1.0 proxy. The command also gave up at once after 30 s without a
   match; its timeout now starts at the first failure (`ResumesAfterACompleteResponseWithoutTheEndByte`,
   `ResumesAfterALongScanWithoutAMatch`).
-- **Why that stays open.** The first lines of an export are, byte for byte, the complete export of fewer events. An
+- **Why that stayed in release 3.** The first lines of an export are, byte for byte, the complete export of fewer events. An
   HTTP/1.0 response of unknown length ends with its connection, and nginx closes it normally after a failure. The kernel
   and the proxy decide where a crash cuts the bytes, so the node cannot avoid a line end. Any marker helps only a client
   that checks it, which can send the header. A length would need the whole export first, and a refusal is impossible
-  where the proxy speaks HTTP/1.1 to the node (`test_export_that_breaks_at_a_line_end_shows_over_http_1_0`, expected to fail).
+  where the proxy speaks HTTP/1.1 to the node (`test_export_that_breaks_at_a_line_end_shows_over_http_1_0`, then expected to fail).
 - **Third tester.** A second node restart during a long scan without a match ended the command at once. Such a scan now
   restarts the timeout, at most five times for one line (`RepeatsALongScanWithoutAMatchABoundedNumberOfTimes`).
 - **Empty bodies.** A fourth tester's proxy passed on a header without a body, which is also an older release's empty

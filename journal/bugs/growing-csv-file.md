@@ -1,5 +1,8 @@
 # A growing CSV file stored a truncated event
 
+**Status.** With [verified input](../verified-input.md), the command also fails while that file is open for writing. A file
+that was cut and then closed is a [limit](../../docs/guarantees.md#limits), and the expected failure shows it.
+
 - **Found by:** an independent model tester.
 - **Symptom:** A file that was still being copied ended in its last cell. `waybill ingest` stored that row, and the
   complete file then added the whole one.
@@ -9,7 +12,7 @@
   Detecting a writer with a file lease was rejected: it needs ownership of the file, and an open file may
   be complete.
 - **Cost:** Up to a second for a new file without a last line end.
-- **Still open:** A copy that has stopped for longer. Its bytes are also a complete file, since RFC 4180 makes the last
+- **Left in release 3:** A copy that has stopped for longer. Its bytes are also a complete file, since RFC 4180 makes the last
   line end optional, so a refusal would refuse valid files.
 - **Tests:** `test_last_row_of_a_growing_csv_file_is_not_sent_truncated`. Expected to fail:
   `test_csv_file_that_is_truncated_in_its_last_cell_stores_no_altered_event`.

@@ -28,6 +28,6 @@
 - **Limit:** A resend between a restore's lookup and its write is concurrent with it, and sorts as a later
   write.
 - **Review:** An independent model reviewer confirmed the manual's sentence on which node restores (8219989). It exempts
-  only a coordinator that runs an older release, and the README lists that case as an open bug.
+  only a coordinator that runs an older release, a case that the README of release 3 listed.
   `test_quarantine_restore_orders_the_events_of_a_segment` failed if its writes were 1.5 s apart, because the source
   reused its segment after a merge. It now copies a segment after each write.

@@ -1,6 +1,8 @@
-# Four open bugs of the commands and the nginx recipe
+# Four bugs of the commands and the nginx recipe
 
-An independent model tester found them. Each test is expected to fail, and no fix was tried, for lack of time.
+**Status.** All four are fixed, and their tests pass.
+
+An independent model tester found them. Each test was expected to fail, and no fix was tried, for lack of time.
 
 | symptom | cause | test |
 |---|---|---|

@@ -1,4 +1,8 @@
-# A release 1 node stores altered copies of marked CSV (open)
+# A release 1 node stores altered copies of marked CSV
+
+**Status.** What was left needs a process of release 1 or 2, or a cluster version below 3, where release 4 does not serve. It
+remains on [the way through release 3](../../docs/upgrades.md#from-cluster-version-1-or-2-through-release-3), and has no test
+any more.
 
 Found by an independent model tester.
 
@@ -8,4 +12,4 @@ Found by an independent model tester.
   lost to release 2 and to the documented format too. A newer writer could refuse rows with the marker's
   field, but JSON may have that field, and an empty marker cell leaves no trace in the row.
 - **What is safe.** `waybill ingest` adds a parameter that release 1 refuses.
-- **Test.** `test_release_1_node_stores_no_altered_copy_from_marked_csv`, which is expected to fail.
+- **Test.** `test_release_1_node_stores_no_altered_copy_from_marked_csv`, which was expected to fail.

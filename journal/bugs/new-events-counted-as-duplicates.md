@@ -1,5 +1,9 @@
 # New events were counted as duplicates
 
+**Status.** Fixed by [`Idempotency-Key`](../write-counts.md), and the test passes. A repeat without a key is a
+[limit](../../docs/guarantees.md#limits), and a gateway of release 3 ignores the key
+(`test_repeat_through_a_gateway_of_release_3_keeps_its_counts` is expected to fail).
+
 Found by an independent model tester.
 
 - **Symptom.** After a writer's pause of 0.3 s, 50 new events gave `inserted: 0, duplicates: 50`.
@@ -33,7 +37,7 @@ Found by an independent model tester.
   `write_id` from that and the rows, so the repetition finds the receipts (`test_write_that_nginx_repeats_counts_as_inserted`).
   That costs a checksum of the rows. The metrics count the repetition as duplicates, since the first node has counted the
   events, unless the second node had to repeat the write too.
-- **Open.** The repetition may find no receipt beside an extra replica, after 15 s, or if a split, a shard merge or the replacement of the holders' runs
+- **Left in release 3.** The repetition may find no receipt beside an extra replica, after 15 s, or if a split, a shard merge or the replacement of the holders' runs
   lies between the two attempts (`test_write_that_nginx_repeats_after_16_seconds_counts_as_inserted`). A node cannot answer
   `unsaved` there, as it does for its own repetitions: nginx sends the same bytes in each attempt, so it would have to
   refuse every resend. Receipts that last for nginx's read timeout would take twenty times the memory, and not cover a split.

@@ -1,5 +1,7 @@
 # An overwritten record header hid the only copy of a part
 
+**Status.** The later case is fixed with [pending parts](../pending-parts.md). Its test passes.
+
 - **Found by:** an independent model tester.
 - **Symptom:** With all 64 bytes of the header damaged, `accept-loss` salvaged no event of an intact payload.
 - **Cause:** Only the header's generation or checksum identified a damaged record.
@@ -16,8 +18,6 @@
   loss, makes a needless quarantine entry. A purged entry can return at a restart while the node still lacks its live part.
 - **Test:** `test_record_with_an_overwritten_header_heals_the_shard`, `OverwrittenHeaderTest`,
   `test_intact_blocks_of_a_record_without_a_header_are_salvaged`.
-- **Open:** A fourth model tester lost etcd too. `recover --allow-data-loss` reports the loss and omits the part from
+- **Left in release 3:** A fourth model tester lost etcd too. `recover --allow-data-loss` reports the loss and omits the part from
   the new manifest, so its ambiguous record is discarded: `test_recover_quarantines_a_record_without_a_header`.
   Not tried, for lack of time: also keeping the record if a journal of an earlier epoch lists the part.
-
-[Pending parts](../pending-parts.md) has since changed the open case.

@@ -1,5 +1,8 @@
 # `recover` succeeded beside an emptied holder, or a damaged part
 
+**Status.** With [pending parts](../pending-parts.md), the test of the absent holder passes. Two holders on old copies, with
+no other record of the write, are a [limit](../../docs/guarantees.md#limits).
+
 An independent model tester found both. With one holder of a write emptied and the other on an old copy,
 `recover` exited with 0 without the write. It also did so if every copy of a part was damaged, unless a
 restore happened to read it.
@@ -19,9 +22,7 @@ A release 1 replica [needed a second fix](recover-trusts-release-1-copy.md).
 
 **No fix.** If both holders are old copies, or the other one is an absent node that joined while every
 answering replica was cut off, the answers equal those of a cluster that never had the write.
-`test_recover_notices_an_absent_holder_that_no_answering_node_knows` shows the second case, and is expected to fail.
+`test_recover_notices_an_absent_holder_that_no_answering_node_knows` shows the second case, and was expected to fail.
 
 **Tests.** `test_recover_notices_an_emptied_holder_beside_an_old_copy`,
 `EmptiedReplicaNeedsCurrentPeersAndAnAnswerOfEveryNode`, `test_recover_fails_for_a_damaged_part_that_no_restore_reads`.
-
-[Pending parts](../pending-parts.md) has since changed the open case.

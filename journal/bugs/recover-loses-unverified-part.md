@@ -1,5 +1,8 @@
 # `recover` dropped an unverified part of a release 1 node without a report
 
+**Status.** Fixed with [pending parts](../pending-parts.md), and [before finalize](../before-finalize.md) by a file on each
+restoring node.
+
 An independent model tester found two gaps in [an earlier fix](recover-trusts-release-1-copy.md). Every copy of an
 unmerged part was damaged, and one replica ran release 1. `recover` exited with 0 and the cluster was healthy, with 0
 or 68 of 100 events, if the damage left no quarantine entry, or if the first run was interrupted.
@@ -21,7 +24,7 @@ every needed part with an intact segment record or quarantine entry counts as a 
 it from each other, and report it if it has no copy. The cost is that such a shard waits for a copy or for
 `--force --allow-data-loss`, where it used to serve without the events.
 
-**Open.** A manifest comes from one journal for each hash, so it cannot list a part that no journal has, one that only an
+**Left in release 3.** A manifest comes from one journal for each hash, so it cannot list a part that no journal has, one that only an
 unselected journal has, or one that a split shares and one successor has rewritten. If every copy of such a part is damaged
 before its restore, a repeated `recover` does not notice; for the first kind, neither does the first run. Recording these
 parts would need a new log effect that keeps the shard restoring, and an unjournaled part may never have committed. That
@@ -41,5 +44,3 @@ Two other designs were rejected by reasoning:
 
 **Tests.** `test_recover_release_1.py`, `test_repeated_recover_reports_damage_after_the_first_survey`; for the open case,
 `test_repeated_recover_reports_damage_of_a_part_outside_the_manifest`.
-
-[Pending parts](../pending-parts.md) has since changed the open case.

@@ -1,5 +1,9 @@
 # A release 1 coordinator agreed with every node's time zone rules
 
+**Status.** What was left needs a process of release 1 or 2, or a cluster version below 3, where release 4 does not serve. It
+remains on [the way through release 3](../../docs/upgrades.md#from-cluster-version-1-or-2-through-release-3), and has no test
+any more.
+
 Found by an independent model tester, by reading.
 
 - **Symptom.** Between the upgrade of the nodes and that of the coordinators, two nodes with different
@@ -29,7 +33,7 @@ Found by an independent model tester, by reading.
   (`test_vote_of_a_node_is_discarded_when_it_restarts_with_other_tzdata`). A write in that interval is stored as it
   would have been just before the restart. Its resend is the known issue of a `tzdata` update before cluster version 3,
   which no vote can prevent.
-- **Open.** A fifth tester showed that the majority changes as nodes are upgraded, so a later node can win the tie against
+- **Left in release 3.** A fifth tester showed that the majority changes as nodes are upgraded, so a later node can win the tie against
   one that has stored the time (`test_local_time_is_stored_once_if_the_first_upgraded_node_is_paused`). Without a tie breaker,
   two later nodes would still outvote it: only a record of the used offsets helps, which release 1 coordinators cannot keep.
   `test_local_time_is_saved_while_one_of_two_upgraded_nodes_is_down` shows the rule's cost.

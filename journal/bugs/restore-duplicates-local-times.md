@@ -1,5 +1,7 @@
 # A restore stored local times twice across a tzdata update
 
+**Status.** Fixed by [a check before the first insert](../unanswerable-requests.md). Its test passes.
+
 - **Found by:** an independent model tester.
 - **Symptom:** After a restore into an unfinalized cluster with newer `tzdata`, a resend stored each local time again.
 - **Cause:** Cluster version 2 cannot record offsets, so `ImportUsedOffsets` dropped the backup's record.
@@ -13,7 +15,7 @@
 - **Cost:** A duplicate check for the rows of contradicting periods. Such a restore used to succeed.
 - **Its regression:** A tester found that a record has both offsets after such a restore, so that the cluster's own backups
   contradicted themselves. An offset that the backup records too is now no contradiction.
-- **Open:** Events that differ only by the shift cannot be told from each other's copies. A resent series of them gets one too
-  many (`test_restore_after_a_resend_with_other_tzdata_stores_a_series_once`, expected to fail), and one that was not resent can
+- **Left in release 3:** Events that differ only by the shift cannot be told from each other's copies. A resent series of them gets one too
+  many (`test_restore_after_a_resend_with_other_tzdata_stores_a_series_once`, then expected to fail), and one that was not resent can
   be omitted. The restore fails in both cases.
 - **Tests:** `test_restore_of_local_times_needs_a_cluster_that_records_offsets`, `test_restore_local_times.py`.

@@ -1,4 +1,6 @@
-# A restore takes quadratic time for the events of one shipment and time (open)
+# A restore takes quadratic time for the events of one shipment and time
+
+**Status.** Fixed by [order stamps](../order-stamps.md), which removed the search among the ties.
 
 - **Found by:** an independent model tester, as a lead.
 - **Symptom:** On a busy machine, 50,000, 100,000 and 200,000 such events took 2.4, 7.0 and 41 s. 100,000 with distinct times

@@ -1,5 +1,8 @@
 # A restored event sorted after a write that followed a rollback
 
+**Status.** Replaced by [order stamps](../order-stamps.md). Before cluster version 4, a restore refuses such ties or takes
+`--tie-order`. The order under wrong clocks is a [limit](../../docs/guarantees.md#limits).
+
 - **Found by:** two independent model testers.
 - **Symptom:** The whole cluster returned to a snapshot, a client wrote `delivered`, and the cluster's own backup with
   an earlier event of the same time was restored. The earlier event became `latest`.
@@ -19,9 +22,9 @@
   clock can reorder one history. `recover` takes only the epoch from a commit version.
 - **Its cost:** Commit versions are further apart, so a tester measured 0.7 more bytes for each event, or 8 to 10% for minimal ones.
   The simulator's clock starts before 2026, so only cluster tests cover it.
-- **Open:** The regression remains before cluster version 3, and if the lost history's versions exceed the time of the restore:
+- **Left in release 3:** The regression remains before cluster version 3, and if the lost history's versions exceed the time of the restore:
   after a clock error, or over 125 successive ties a second in a shard. No stamp then tells the histories apart, and no part
-  format has a history id (`test_backups_of_two_lost_histories_keep_the_tie_order_in_version_2`, expected to fail).
+  format has a history id (`test_backups_of_two_lost_histories_keep_the_tie_order_in_version_2`, then expected to fail).
 - **Test:** `test_backups_of_two_lost_histories_keep_the_tie_order`,
   `test_restore_orders_events_before_a_write_after_a_rollback`,
   `test_restore_orders_events_after_those_of_an_earlier_backup`, `TieOrderTest`,
