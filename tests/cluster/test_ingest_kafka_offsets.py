@@ -48,7 +48,8 @@ def test_recreated_topic_is_read_from_its_start(api, broker, run_ingest, offset_
     broker.append_records(encode_records(make_batch(2)))
     broker.committed_offset = 0
     with run_ingest(f"--kafka-option=auto.offset.reset={offset_reset}"):
-        wait_for_commit(broker, 2)
+        # The command keeps the digests of the records until it has seen their commit.
+        wait_until(lambda: broker.fetched_offset == 2, "a read of the commit")
         with broker.lock:
             broker.recreate_topic()
             broker.append_records(encode_records(new_events))

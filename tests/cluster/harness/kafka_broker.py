@@ -96,6 +96,7 @@ class KafkaBroker:
         self.flags = "--kafka", f"127.0.0.1:{port}", "--topic", TOPIC, "--group", GROUP
         self.lock = threading.RLock()
         self.generation = 0
+        self.fetched_offset = None  # The last committed offset that a client has asked for.
         self.commits = []  # Each offset and its metadata.
         self.recreate_topic()
 
@@ -144,6 +145,7 @@ class KafkaBroker:
             return pack_numbers("i", 0) + pack_partition(pack_numbers("hqq", 0, -1, offset))
         if api_key == OFFSET_FETCH:
             with self.lock:
+                self.fetched_offset = self.committed_offset
                 commit = pack_numbers("q", self.committed_offset) + pack_string(
                     self.commit_metadata
                 )
