@@ -10,7 +10,7 @@ Found by independent model testers.
 | `/ui?x=1` was a 400. | The page ignores its query. | `test_files_and_headers` |
 | A stopped etcd member first got advice on firewalls, since its links fail before it counts as down. | That remedy starts with the member. | |
 | A tab from release 3 never reloads. | None is possible: its script has no such code. The manual says so. | |
-| `upgrade roll` without `--tls-dir` was silent for 120 s. | It prints why it waits after 2 s. | |
+| `upgrade roll` without `--tls-dir` was silent for 120 s. | It prints why it waits after 2 s. | `test_run_says_why_it_waits_for_the_first_status` |
 | After a 410, `changes --start` had no effect beside a cursor file. | The error names the file to delete. | `test_cursor_of_another_history_is_gone` |
 | `erase` claimed to have erased the events of a mistyped id. | It says that it does not report such ids. | |
 | `certs rotate-ca finish` asked for a needless restart of etcd. | It has its own hint. | |

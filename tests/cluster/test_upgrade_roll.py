@@ -234,3 +234,10 @@ def test_continued_run_replaces_another_build_of_its_release(script, tmp_path):
 def test_command_without_a_name_is_refused(cluster):
     result = cluster.run_command("upgrade", "roll", "--exec", "true", expected_exit_code=1)
     assert "--exec lacks {name}" in result.stderr
+
+
+def test_run_says_why_it_waits_for_the_first_status(tmp_path, base_port):
+    arguments = "upgrade", "roll", "--exec", "true {name}", f"--coordinators=127.0.0.1:{base_port}"
+    with start_waybill(tmp_path / "roll", *arguments) as run:
+        wait_until(lambda: "Waiting for the cluster" in run.read_stderr(), "the cause")
+        assert run.is_running()
