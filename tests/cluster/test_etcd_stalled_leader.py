@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness.etcd import EtcdMembers
+from harness.etcd import EtcdMembers, send_request
 from harness.events import assert_stored_once, make_batch
 from harness.network import CLIENT_NAME, start_isolated_cluster
 from harness.waiting import wait_until
@@ -49,6 +49,22 @@ def test_writes_continue_if_the_etcd_leader_drops_large_packets(tmp_path, scope)
                 events += batch
         cluster.wait_until_healthy()
         assert_stored_once(api.export_events(), events)
+
+
+def test_leader_is_not_paused_while_the_others_are_no_quorum(tmp_path):
+    """The pause would abort a snapshot that the remaining follower needs."""
+    with start_isolated_cluster(tmp_path / "cluster", 2) as cluster:
+        cluster.kill_processes(*cluster.list_processes("coordinator"))  # They move the leader.
+        members = EtcdMembers(cluster)
+        leader_name = members.find_leader()
+        dead_name, follower_name = (name for name in members.list_names() if name != leader_name)
+        leader_url, log_offset = members.get_url(leader_name), len(cluster.read_log(leader_name))
+        cluster.kill_processes(dead_name)
+        matches = cluster.network.build_one_way_matches([leader_name], [follower_name])
+        with cluster.network.drop_packets(matches, "meta length > 1400"):
+            send_request(leader_url, "put", "large", "x" * 10_000)
+            time.sleep(4)
+        assert PAUSE_MESSAGE not in cluster.read_log(leader_name)[log_offset:]
 
 
 @pytest.mark.soak

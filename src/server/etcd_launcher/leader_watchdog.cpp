@@ -6,6 +6,7 @@
 
 #include "common/log.h"
 #include "runtime/backoff.h"
+#include "server/etcd_launcher/peer_probe.h"
 
 namespace waybill {
 namespace {
@@ -21,10 +22,19 @@ constexpr Duration kStallTimeoutResetDelay = 60s;
 constexpr int kElectionTimeoutsPerStall = 4;
 constexpr Duration kPeerTimeout = 200ms;
 
+// Returns an empty string if metrics has no such line.
+std::string_view FindReceivedBytesLine(std::string_view metrics, uint64_t sender_id) {
+  const size_t offset = metrics.find(
+      fmt::format(R"(etcd_network_peer_received_bytes_total{{From="{:x}"}})", sender_id));
+  if (offset == std::string_view::npos) return {};
+  return metrics.substr(offset, metrics.find('\n', offset) - offset);
+}
+
 class LeaderWatchdog {
  public:
-  LeaderWatchdog(Clock& clock, EtcdAdmin& admin, std::string endpoint)
-      : clock_(clock), admin_(admin), endpoint_(std::move(endpoint)) {}
+  LeaderWatchdog(Runtime& runtime, std::shared_ptr<TlsContext> tls, EtcdAdmin& admin,
+                 std::string endpoint)
+      : runtime_(runtime), tls_(std::move(tls)), admin_(admin), endpoint_(std::move(endpoint)) {}
 
   // Returns the term in which the member has left an entry uncommitted for timeout, or 0 if it has
   // committed one or is not the leader.
@@ -54,12 +64,15 @@ class LeaderWatchdog {
     const auto list = co_await admin_.ListMembers(endpoint_);
     if (!list.ok()) co_return false;
     std::vector<std::string> peer_endpoints;
+    std::vector<uint64_t> peer_ids;
     for (const etcd::Member& member : list->members()) {
       if (member.is_learner() || member.id() == list->header().member_id()) continue;
       peer_endpoints.push_back(GetClientUrl(member));
+      peer_ids.push_back(member.id());
     }
-    // The others need a quorum. A member whose disk hangs keeps claiming an old term.
-    if (peer_endpoints.size() + 1 < kEtcdVoterCount ||
+    // Unless the others are a quorum, a pause only aborts the snapshot that one may be waiting for.
+    // A member whose disk hangs keeps claiming an old term.
+    if (co_await CountLivePeers(peer_ids) <= (peer_ids.size() + 1) / 2 ||
         co_await HasLaterTerm(peer_endpoints, term)) {
       co_return false;
     }
@@ -79,6 +92,17 @@ class LeaderWatchdog {
  private:
   Task<> ProposeEntry() { (co_await admin_.ListMembersAfterCommit(endpoint_)).IgnoreError(); }
 
+  // Counts the members whose heartbeat replies arrive. A call to them could need large packets.
+  Task<size_t> CountLivePeers(std::vector<uint64_t> ids) {
+    const auto before = co_await CallMember(runtime_, tls_, endpoint_, "/metrics");
+    co_await SleepFor(clock_, kPeerTimeout);
+    const auto after = co_await CallMember(runtime_, tls_, endpoint_, "/metrics");
+    if (!before.ok() || !after.ok()) co_return 0;
+    co_return std::ranges::count_if(ids, [&](uint64_t id) {
+      return FindReceivedBytesLine(*before, id) != FindReceivedBytesLine(*after, id);
+    });
+  }
+
   // Whether any of endpoints follows a leader of a later term.
   Task<bool> HasLaterTerm(std::vector<std::string> endpoints, uint64_t term) {
     for (const std::string& endpoint : endpoints) {
@@ -88,16 +112,19 @@ class LeaderWatchdog {
     co_return false;
   }
 
-  Clock& clock_;
+  Runtime& runtime_;
+  Clock& clock_ = runtime_.clock;
+  const std::shared_ptr<TlsContext> tls_;
   EtcdAdmin& admin_;
   const std::string endpoint_;
 };
 
 }  // namespace
 
-Task<> DeposeStalledLeader(Clock& clock, EtcdAdmin admin, std::string endpoint, ProcessHandle etcd,
-                           Duration election_timeout) {
-  LeaderWatchdog watchdog(clock, admin, std::move(endpoint));
+Task<> DeposeStalledLeader(Runtime& runtime, std::shared_ptr<TlsContext> tls, EtcdAdmin admin,
+                           std::string endpoint, ProcessHandle etcd, Duration election_timeout) {
+  Clock& clock = runtime.clock;
+  LeaderWatchdog watchdog(runtime, std::move(tls), admin, std::move(endpoint));
   const Duration min_timeout =
       std::max(kMinStallTimeout, kElectionTimeoutsPerStall * election_timeout);
   Backoff timeouts(min_timeout, std::max(min_timeout, kMaxStallTimeout));

@@ -91,7 +91,7 @@ class Supervisor {
         tasks.Spawn(RestartForCredentials(etcd, CredentialTracker(*credentials)));
       tasks.Spawn(ExcludeAbsentMembers());
       tasks.Spawn(StopIfExcluded(etcd));
-      tasks.Spawn(DeposeStalledLeader(runtime_.clock, admin_, endpoint_, etcd,
+      tasks.Spawn(DeposeStalledLeader(runtime_, tls_, admin_, endpoint_, etcd,
                                       election_timeout_.GetTimeout()));
       const Status status = ConvertWaitStatus(co_await wait_status.TakeValue());
       tasks.CancelTasks();
