@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <set>
 #include <utility>
 
 #include "manifest/accepted_loss.h"
@@ -82,6 +83,12 @@ bool IsConfirmedCopy(const QuarantineEntry& entry, const LostParts& lost_parts) 
          detail == kMissingRowsDetail;
 }
 
+Task<bool> WasDeletedWhileRead(NodeContext& context, std::string entry_id,
+                               const StatusOr<RestoreCounts>& counts) {
+  if (counts.ok() && counts->io_error.ok() && counts->unreadable_count == 0) co_return false;
+  co_return absl::IsNotFound((co_await context.store.FindQuarantineEntry(std::move(entry_id))).status());
+}
+
 // An entry that fails later returns no counts, so they are taken from each write.
 Task<WriteResult> AddToTotals(Task<WriteResult> write, bool is_confirmed, RestoreCounts& totals,
                               const std::function<void()>& on_progress) {
@@ -137,24 +144,33 @@ Task<Status> SalvageLostRows(NodeContext& context, LostParts lost_parts, Restore
   }
 
   add_error(co_await WaitForQuarantineMoves(context, report_totals));
-  CO_ASSIGN_OR_RETURN(std::vector<QuarantineEntry> entries,
-                      co_await context.store.ListQuarantineEntries());
-  std::ranges::stable_partition(
-      entries, [&](const QuarantineEntry& entry) { return IsConfirmedCopy(entry, lost_parts); });
-  for (const QuarantineEntry& entry : entries) {
-    report_totals();
-    options.has_committed = is_confirmed = IsConfirmedCopy(entry, lost_parts);
-    // Such as a segment record with a damaged footer, whose header had this cluster's id.
-    options.allows_unknown_origin =
-        is_confirmed && entry.record.cause.reason == QuarantineReason::kCorrupt;
-    options.is_selected = nullptr;
-    if (!lost_parts.ids.contains(entry.record.part_id)) {
-      if (!co_await MayHaveLostRows(context, entry, lost_parts)) continue;
-      options.is_selected = is_lost_row;
+  std::set<std::string> listed_ids;
+  // A purge of erased rows deletes an entry once it has written the other rows to a new one.
+  for (bool needs_listing = true; std::exchange(needs_listing, false);) {
+    CO_ASSIGN_OR_RETURN(std::vector<QuarantineEntry> entries,
+                        co_await context.store.ListQuarantineEntries());
+    std::erase_if(entries, [&](const QuarantineEntry& entry) { return !listed_ids.insert(entry.id).second; });
+    std::ranges::stable_partition(
+        entries, [&](const QuarantineEntry& entry) { return IsConfirmedCopy(entry, lost_parts); });
+    for (const QuarantineEntry& entry : entries) {
+      report_totals();
+      options.has_committed = is_confirmed = IsConfirmedCopy(entry, lost_parts);
+      // Such as a segment record with a damaged footer, whose header had this cluster's id.
+      options.allows_unknown_origin =
+          is_confirmed && entry.record.cause.reason == QuarantineReason::kCorrupt;
+      options.is_selected = nullptr;
+      if (!lost_parts.ids.contains(entry.record.part_id)) {
+        if (!co_await MayHaveLostRows(context, entry, lost_parts)) continue;
+        options.is_selected = is_lost_row;
+      }
+      const StatusOr<RestoreCounts> counts =
+          co_await RestoreQuarantineEntry(context.runtime, entry, options, count_and_write_rows);
+      if (co_await WasDeletedWhileRead(context, entry.id, counts)) {
+        needs_listing = true;
+      } else {
+        add_result(entry.record.part_id, "entry " + entry.id, counts);
+      }
     }
-    add_result(
-        entry.record.part_id, "entry " + entry.id,
-        co_await RestoreQuarantineEntry(context.runtime, entry, options, count_and_write_rows));
   }
   co_return error;
 }

@@ -11,6 +11,7 @@
 #include "simulation/cluster/disk_inspector.h"
 #include "simulation/cluster/simulated_cluster.h"
 #include "storage/file_operations.h"
+#include "storage/layout.h"
 
 namespace waybill {
 namespace {
@@ -336,26 +337,30 @@ TEST_F(HealingTest, UnreadableOnlyHolderBlocksOnlyItsPart) {
   EXPECT_TRUE(WaitForFile(1, path, bytes));
 }
 
-TEST_F(HealingTest, AcceptedLossSalvagesRetainedMergeInputs) {
-  constexpr size_t kRowCount = 40;
-  const size_t index = GetWriterIndex() + 1;
+class LostMergeTest : public HealingTest {
+ protected:
+  static constexpr size_t kRowCount = 40;
+
+  // Accepts the loss of a merged part, of which only the node at index_ has the inputs.
+  void SetUp() override {
+  index_ = GetWriterIndex() + 1;
   for (size_t row_index = 0; row_index < kRowCount; ++row_index) {
     ASSERT_EQ(WriteRow(1, row_index), OkStatus());
   }
   world_.RunFor(300ms);
-  ASSERT_EQ(ListParts(index).parts_size(), kRowCount);
-  GetNode(index).process.Crash();
+  ASSERT_EQ(ListParts(index_).parts_size(), kRowCount);
+  GetNode(index_).process.Crash();
   world_.RunFor(20s);
-  const auto list = world_.RunTask(GetRouter(index + 1).ListParts(1, "")).value();
+  const auto list = world_.RunTask(GetRouter(index_ + 1).ListParts(1, "")).value();
   ASSERT_EQ(list.parts_size(), 1);
   // A running node could still send the erased file, through an open descriptor.
-  for (const size_t other : {index + 1, index + 2}) {
+  for (const size_t other : {index_ + 1, index_ + 2}) {
     GetNode(other).process.Crash();
     GetDisk(other).EraseFile(list.parts(0).path());
   }
   for (Server* node : cluster_.GetNodes()) cluster_.StartServer(*node);
   WaitUntilReady();
-  ASSERT_EQ(ReadFile(index, list.parts(0).path()), "");
+  ASSERT_EQ(ReadFile(index_, list.parts(0).path()), "");
 
   proto::AcceptLossRequest removal;
   removal.set_shard_id(GetShardId());
@@ -370,12 +375,43 @@ TEST_F(HealingTest, AcceptedLossSalvagesRetainedMergeInputs) {
       world_.RunFor(10ms);
     }
   }
-  proto::SalvageRequest request;
-  *request.add_losses() = list.parts(0).entry();
-  const proto::SalvageResponse response = RunSalvage(kSalvageLossMethod, index, request);
+  *request_.add_losses() = list.parts(0).entry();
+  }
+
+  size_t index_ = 0;
+  proto::SalvageRequest request_;
+};
+
+TEST_F(LostMergeTest, AcceptedLossSalvagesRetainedMergeInputs) {
+  const proto::SalvageResponse response = RunSalvage(kSalvageLossMethod, index_, request_);
   EXPECT_EQ(response.error(), "");
   EXPECT_EQ(response.inserted_count(), kRowCount);
-  EXPECT_EQ(CountQuarantineEntries(index), kRowCount);  // One for each input.
+  EXPECT_EQ(CountQuarantineEntries(index_), kRowCount);  // One for each input.
+}
+
+TEST_F(LostMergeTest, SalvageReadsTheReplacementsOfEntries) {
+  ASSERT_TRUE(world_.RunUntil([&] { return CountQuarantineEntries(index_) == kRowCount; }, 20s));
+  request_.set_job_id(1);
+  request_.set_should_insert(true);
+  const auto call_salvage = [&] {
+    return GetRouter().CallNode(kSalvageLossMethod, GetProcess(index_), request_, 5s);
+  };
+  TaskScope scope;
+  std::optional<StatusOr<proto::SalvageResponse>> response;
+  scope.Spawn(World::StoreResult(call_salvage(), response));
+  while (ListParts().parts().empty()) world_.RunFor(1ms);
+  // As a purge of erased rows does, it gives each entry a new id.
+  const std::string directory = JoinPath(kDataDirectory, kQuarantineDirectoryName);
+  for (const auto files = GetDisk(index_).ListDirectoryWithErrors(directory); const DirectoryEntry& file : *files) {
+    std::string name = file.name;
+    name.insert(name.rfind('.'), "0");
+    ASSERT_EQ(GetDisk(index_).RenameFile(JoinPath(directory, file.name), JoinPath(directory, name)), OkStatus());
+  }
+  do {
+    response = world_.RunTask(call_salvage());
+  } while (!response->value().is_finished());
+  EXPECT_EQ(response->value().error(), "");
+  EXPECT_EQ(response->value().inserted_count(), kRowCount);
 }
 
 TEST_F(HealingTest, RestoreFailsForAnUnreadableEntry) {
