@@ -79,7 +79,11 @@ would wait for files of up to 128 MiB.
 
 - The token of a write whose record is lost is refused until `recover --force`, although its events are back.
 - If an undecided row cannot be inserted on two replicas, because the disks are full or it overlaps a part
-  without a copy, the whole shard waits for space or for `accept-loss`.
+  without a copy, the whole shard waits for space or for `accept-loss`. Two remedies were rejected by reasoning. As a pending
+  part, the row would follow later writes of its shipment in the feed, a wrong answer in place of a stall. Skipping the duplicate check against older parts
+  needs the version at which the first writer checked it, which no part stores.
+- With four or five replicas, two absent ones may be the only holders of a write, so the shard stays unconfirmed. Only a write quorum that is a majority
+  would change that, and 4.0 accepts any two holders, so it needs a new cluster version.
 - A forked member that was paused still answers reads for a second or two. Removing it at the resume would
   not help: etcd serves a local read without its peers, and a running member accepts appends before any launcher
   can commit the removal. A coordinator that has read such a record is a true witness of a lost one, and

@@ -16,5 +16,6 @@
   others, if they are cut off from it and from the coordinators. It can then seed and witness a fifth replica,
   and acknowledge writes with it. The three see the same as if it were down, so an answer without it could be
   stale. A further handshake would only move that moment. An absent fourth replica can do the same
-  (`test_three_of_four_replicas_serve_reads_without_a_coordinator`).
+  (`test_three_of_four_replicas_serve_reads_without_a_coordinator`). Majority quorums would close that, and need a new cluster
+  version, since a replica or coordinator of 4.0 accepts any two holders.
 - **Tests:** `test_reads_without_seed.py`, `PromotesASeedOnlyWhileTheRunOfItsWitnessIsCurrent`.

@@ -173,6 +173,11 @@ Task<StatusOr<proto::InspectLogResponse>> RecoveryHandler::HandleInspectLog(
   if (tail.NeedsRecovery()) {
     AddLastInserts(follower_.GetState(), response);
     AddContinuity(tail.head, response);
+    for (const proto::Shard& shard : topology->GetMessage().shards()) {
+      if (follower_.GetConfirmation().IsConfirmed(shard.id())) {
+        response.add_confirmed_shard_ids(shard.id());
+      }
+    }
   }
   AddPendingParts(follower_.GetState(), response);
   co_return response;

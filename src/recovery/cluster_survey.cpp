@@ -316,16 +316,21 @@ std::string ClusterSurvey::DescribeUncertainty(const Topology& topology, const p
     return fmt::format("; shard {}: {}, and {} cannot show being current", shard.id(),
                        fmt::join(causes, ", "), fmt::join(unproven_names, " and "));
   }
-  if (is_log_complete) return "";
   // The others may have been cut off while a new replica joined. Its appender knows of it.
+  const proto::Process* const coordinator = FindUnprovenCoordinator();
+  if (is_log_complete || coordinator == nullptr) return "";
+  return fmt::format("; shard {}: {}, and {} cannot show that no other replica was added",
+                     shard.id(), fmt::join(causes, ", "), coordinator->name());
+}
+
+const proto::Process* ClusterSurvey::FindUnprovenCoordinator() const {
   for (const proto::Process& process : topology_.processes()) {
     if (process.role() == proto::ROLE_COORDINATOR &&
         !current_coordinators_.contains(process.rpc_address())) {
-      return fmt::format("; shard {}: {}, and {} cannot show that no other replica was added",
-                         shard.id(), fmt::join(causes, ", "), process.name());
+      return &process;
     }
   }
-  return "";
+  return nullptr;
 }
 
 Status ClusterSurvey::CheckAbsentReplicas(const NodeRuns& runs) const {

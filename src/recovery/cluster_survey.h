@@ -42,6 +42,8 @@ class ClusterSurvey {
   // Fails with kFailedPrecondition if a replica is absent or emptied, and may have held the only
   // copy of an event, because the other holder may be an old copy or an unknown, absent replica.
   Status CheckAbsentReplicas(const NodeRuns& runs) const;
+  // Whether every coordinator has run since before the loss, so one of them has seen each commit.
+  bool AreAllCoordinatorsCurrent() const { return FindUnprovenCoordinator() == nullptr; }
   // The nodes of the shards with an absent or emptied replica, and of all shards that share a node
   // with those, since a damaged part may belong to any shard of its node. Empty if no other
   // remains.
@@ -65,6 +67,8 @@ class ClusterSurvey {
   // Empty if shard passes CheckAbsentReplicas.
   std::string DescribeUncertainty(const Topology& topology, const proto::Shard& shard,
                                   const NodeRuns& runs) const;
+  // Null if all are in current_coordinators_.
+  const proto::Process* FindUnprovenCoordinator() const;
   // Whether the log has every commit since a time at which the node had caught up with it.
   bool IsLogCompleteFor(NodeId node_id) const;
   void RecoverReplicas(const Topology& topology, uint64_t epoch, proto::Shard& shard,

@@ -119,6 +119,33 @@ void PartCensus::AddVerifiedCopies(const proto::VerifyCopiesResponse& copies) {
   for (const proto::PartId& id : copies.other_ids()) other_ids_.insert(FromProto(id));
 }
 
+bool PartCensus::IsLastInsertJournaled(const proto::InspectLogResponse& log) const {
+  const Journal& journal = journals_.front();
+  // The log of an unconfirmed shard may itself be an old copy.
+  const bool is_confirmed =
+      std::ranges::any_of(log.topology().shards(), [&](const proto::Shard& shard) {
+        return FromProto(shard.hash_range()) == shard_range_ &&
+               std::ranges::count(log.confirmed_shard_ids(), shard.id()) > 0;
+      });
+  bool is_listed = false;
+  for (const proto::ManifestEntry& message : log.last_inserts()) {
+    const ManifestEntry entry = FromProto(message);
+    if (!entry.visible_range.Overlaps(shard_range_)) continue;
+    if (entry.insert_versions.last > journal.version) return false;
+    // The versions of two branches do not compare.
+    is_listed |= std::ranges::count(journal.entries, entry) > 0;
+  }
+  return !log.has_topology() || (is_confirmed && is_listed);
+}
+
+void PartCensus::ApplyCoordinatorStates(std::span<const proto::InspectLogResponse> logs) {
+  if (!journals_.empty() && journals_.front().hash_range == shard_range_ &&
+      std::ranges::any_of(logs, &proto::InspectLogResponse::has_topology) &&
+      std::ranges::all_of(logs, std::bind_front(&PartCensus::IsLastInsertJournaled, this))) {
+    absent_count_ = 0;
+  }
+}
+
 PartAccount PartCensus::AccountForParts() const {
   std::vector<HashRange> journal_ranges;
   journal_ranges.reserve(journals_.size());

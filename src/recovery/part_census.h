@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "manifest/manifest.h"
@@ -39,6 +40,11 @@ class PartCensus {
   // Makes these parts unverified, whatever files the replicas have.
   void DistrustFiles(const std::set<PartId>& ids);
   void AddVerifiedCopies(const proto::VerifyCopiesResponse& copies);
+
+  // logs has the state of every coordinator from before the loss, and what they have stored. If the
+  // newest journal lists the last insert of each, then no unlisted part was acknowledged, and none
+  // needs to count the absent replicas as its holders.
+  void ApplyCoordinatorStates(std::span<const proto::InspectLogResponse> logs);
 
   PartAccount AccountForParts() const;
   // As Manifest::GetLosses.
@@ -76,6 +82,7 @@ class PartCensus {
   void AddPendingEntries(const google::protobuf::RepeatedPtrField<proto::ManifestEntry>& entries,
                          LogIndex max_version);
 
+  bool IsLastInsertJournaled(const proto::InspectLogResponse& log) const;
   bool HasIntactCopy(PartId id) const { return file_ids_.contains(id) || other_ids_.contains(id); }
   void AccountForRange(HashRange range, PartAccount& account) const;
   // Adds the parts of journal that have the rows of entry within range, if they are all intact.

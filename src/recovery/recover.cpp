@@ -369,7 +369,7 @@ class Recovery {
     }
     co_await requests.WaitForAll();
     CO_ASSIGN_OR_RETURN(
-        plan_, co_await replica_survey_.PlanManifests(topology, logs, selected_node_names_));
+        plan_, co_await replica_survey_.PlanManifests(topology, logs, selected_node_names_, survey.AreAllCoordinatorsCurrent()));
     co_return topology.GetMessage();
   }
 

@@ -101,7 +101,7 @@ Task<StatusOr<Response>> ReplicaSurvey::CallNode(Method<Request, Response> metho
 
 Task<StatusOr<ManifestPlan>> ReplicaSurvey::PlanManifests(
     const Topology& topology, std::span<const proto::InspectLogResponse> logs,
-    std::set<std::string> node_names) {
+    std::set<std::string> node_names, bool are_coordinators_current) {
   const auto is_selected = [&](const proto::Process& node) {
     return node_names.empty() || node_names.contains(node.name());
   };
@@ -115,6 +115,7 @@ Task<StatusOr<ManifestPlan>> ReplicaSurvey::PlanManifests(
   std::map<ShardId, PartCensus> censuses;
   for (const auto& [shard_id, future] : futures) {
     CO_ASSIGN_OR_RETURN(PartCensus census, co_await future.TakeValue());
+    if (are_coordinators_current) census.ApplyCoordinatorStates(logs);
     censuses.emplace(shard_id, std::move(census));
   }
   // A part without a description may belong to any shard of its node.

@@ -14,7 +14,9 @@ from harness.unmerged_parts import (
     post_uncommitted_events,
     save_unmerged_part,
 )
+from harness.upgrades import replace_binary, start_previous_release
 from harness.waiting import wait_until
+from test_recover_unlisted import damage_quarantine_entry_and_kill_peer, leave_uncommitted_part
 
 SERVICE_TIMEOUT_FLAG = "--timeout=15"
 DAY_SECONDS = 86_400
@@ -24,6 +26,13 @@ def truncate_segments(cluster, *node_names):
     for name in node_names:
         for path in disk_faults.list_segment_files(cluster.get_data_directory(name)):
             os.truncate(path, FIRST_RECORD_OFFSET)
+
+
+def restart_coordinators(cluster):
+    """Running ones would show that no part without a journal entry has committed."""
+    coordinator_names = list(cluster.list_processes("coordinator"))
+    cluster.kill_processes(*coordinator_names)
+    cluster.start_processes(*coordinator_names)
 
 
 def destroy_pending_copies(cluster, holder_name, absent_name):
@@ -37,20 +46,28 @@ def destroy_pending_copies(cluster, holder_name, absent_name):
     wait_until(cluster.get_api(absent_name).is_ready, f"the readiness of {absent_name}")
 
 
-@mark_known_issue("an absent replica counts as a second holder even after it has returned")
+@mark_known_issue("without a running coordinator, an absent replica counts as a second holder")
 def test_uncommitted_part_stops_being_pending_when_the_absent_replica_returns(new_cluster):
     cluster = new_cluster
     cluster.bring_up("--shards", 1)
-    events, _ = save_merged_part(cluster)
-    writer_name = cluster.get_status()["shards"][0]["writer"]
-    peer_names = [name for name in NODE_NAMES if name != writer_name]
-    api = cluster.get_api(writer_name)
-    with cluster.pause_processes(*peer_names):
-        post_uncommitted_events(cluster, api, make_batch(100))
+    events, writer_name, peer_names = leave_uncommitted_part(cluster)
+    restart_coordinators(cluster)
     destroy_pending_copies(cluster, writer_name, peer_names[0])
     with expect_known_issue():
         export = cluster.run_command("export", SERVICE_TIMEOUT_FLAG)
     assert len(export.stdout.splitlines()) == len(events)
+
+
+@mark_known_issue("in cluster version 3, a quarantine entry does not show that it never committed")
+def test_unfinalized_recover_ignores_a_damaged_entry_after_a_restart_of_coordinators(new_cluster):
+    cluster = new_cluster
+    start_previous_release(cluster, "--shards", 1)
+    replace_binary(cluster)
+    damage_quarantine_entry_and_kill_peer(cluster)
+    erase_etcd(cluster)
+    restart_coordinators(cluster)
+    with expect_known_issue():
+        cluster.run_command("recover", "--allow-absent", "--grace=1", SERVICE_TIMEOUT_FLAG)
 
 
 @mark_known_issue("a merge output does not replace a part of the recovered manifest")

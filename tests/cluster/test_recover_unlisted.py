@@ -115,15 +115,19 @@ def test_recover_notices_an_absent_holder_that_no_answering_node_knows(new_clust
         assert cluster.get_api("node-1").count_events() == len(events)
 
 
-def test_recover_ignores_an_old_damaged_quarantine_entry_beside_an_absent_node(new_cluster):
-    cluster = new_cluster
-    cluster.bring_up("--shards", 1)
-    save_merged_part(cluster)
+def leave_uncommitted_part(cluster):
+    """Return the saved events, and the names of the part's only holder and its peers. All stop."""
+    events, _ = save_merged_part(cluster)
     writer_name = cluster.get_status()["shards"][0]["writer"]
     peer_names = [name for name in NODE_NAMES if name != writer_name]
     api = cluster.get_api(writer_name)
     with cluster.pause_processes(*peer_names):
         post_uncommitted_events(cluster, api, make_batch(100))
+    return events, writer_name, peer_names
+
+
+def damage_quarantine_entry_and_kill_peer(cluster):
+    _, writer_name, peer_names = leave_uncommitted_part(cluster)
     cluster.start_processes(*peer_names)
     cluster.get_api(peer_names[0]).save_events(make_batch(1))
     cluster.start_processes(writer_name)
@@ -132,5 +136,24 @@ def test_recover_ignores_an_old_damaged_quarantine_entry_beside_an_absent_node(n
     cluster.wait_until_healthy()
     disk_faults.flip_bit(path, path.stat().st_size // 2)
     cluster.kill_processes(peer_names[0])
-    erase_etcd(cluster)
-    cluster.run_command("recover", "--allow-absent", "--grace=1")
+
+
+def test_recover_ignores_an_old_damaged_quarantine_entry_beside_an_absent_node(new_cluster):
+    new_cluster.bring_up("--shards", 1)
+    damage_quarantine_entry_and_kill_peer(new_cluster)
+    erase_etcd(new_cluster)
+    new_cluster.run_command("recover", "--allow-absent", "--grace=1")
+
+
+def test_running_coordinators_show_that_a_destroyed_part_has_not_committed(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    events, writer_name, peer_names = leave_uncommitted_part(cluster)
+    interrupt_recovery(
+        cluster, "--allow-absent", "--grace=1", node_names=[writer_name, peer_names[1]]
+    )
+    for path in disk_faults.list_segment_files(cluster.get_data_directory(writer_name)):
+        os.truncate(path, FIRST_RECORD_OFFSET)
+    cluster.start_processes(*NODE_NAMES)
+    cluster.wait_until_healthy()
+    assert_stored_once(cluster.get_api().export_events(), events)

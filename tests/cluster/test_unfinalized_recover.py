@@ -5,6 +5,7 @@ import os
 import pytest
 
 from harness import disk_faults
+from harness.etcd import erase_etcd
 from harness.events import assert_stored_once
 from harness.health import get_problems
 from harness.interrupted_recovery import interrupt_recovery
@@ -13,7 +14,7 @@ from harness.single_shard import NODE_NAMES
 from harness.unmerged_parts import FIRST_RECORD_OFFSET
 from harness.upgrades import replace_binary, start_previous_release
 from harness.waiting import wait_until
-from test_recover_unlisted import save_unjournaled_part
+from test_recover_unlisted import damage_quarantine_entry_and_kill_peer, save_unjournaled_part
 
 
 @pytest.fixture
@@ -75,3 +76,9 @@ def test_previous_release_finishes_a_recovery_beside_the_lists(cluster, tmp_path
     assert_stored_once(cluster.get_api().export_events(), events)
     replace_binary(cluster)
     wait_for_removal_of_the_lists(cluster)
+
+
+def test_unfinalized_recover_ignores_a_damaged_quarantine_entry_beside_an_absent_node(cluster):
+    damage_quarantine_entry_and_kill_peer(cluster)
+    erase_etcd(cluster)
+    cluster.run_command("recover", "--allow-absent", "--grace=1", "--timeout=10")

@@ -111,6 +111,33 @@ TEST_F(PartCensusTest, UnlistedPartCountsOnlyIfItMayHaveHadTwoHolders) {
   EXPECT_THAT(AccountForParts({3}).damaged_unlisted_parts, IsEmpty());
 }
 
+TEST_F(PartCensusTest, AbsentReplicaIsNoHolderIfAJournalListsTheLastInsertOfEachCoordinator) {
+  AddReplica(1, {first_}, {first_});
+  AddReplica(1, {first_}, {first_});
+  ToProto(second_, replicas_[0].add_unlisted_parts());
+  const auto make_log = [](const ManifestEntry& last_insert, bool is_confirmed = true) {
+    proto::InspectLogResponse log;
+    ToProto(HashRange(), log.mutable_topology()->add_shards()->mutable_hash_range());
+    if (is_confirmed) log.add_confirmed_shard_ids(0);
+    ToProto(last_insert, log.add_last_inserts());
+    return log;
+  };
+  const auto is_loss_reported = [&](const std::vector<proto::InspectLogResponse>& logs) {
+    PartCensus census({}, kNoCutoff, replicas_, /*absent_count=*/1);
+    census.ApplyCoordinatorStates(logs);
+    return !census.AccountForParts().damaged_unlisted_parts.empty();
+  };
+  EXPECT_FALSE(is_loss_reported({make_log(first_), make_log(first_)}));
+  EXPECT_TRUE(is_loss_reported({}));
+  EXPECT_TRUE(is_loss_reported({make_log(first_), make_log(second_)}));
+  EXPECT_TRUE(is_loss_reported({make_log(first_, /*is_confirmed=*/false)}));
+  const ManifestEntry forked_insert = MakeTestEntry(4, {1, 1});
+  EXPECT_TRUE(is_loss_reported({make_log(first_), make_log(forked_insert)}));
+  proto::InspectLogResponse stored_inserts = make_log(second_);
+  stored_inserts.clear_topology();
+  EXPECT_TRUE(is_loss_reported({make_log(first_), stored_inserts}));
+}
+
 TEST_F(PartCensusTest, PendingPartNeedsACopyUnlessItsLossIsAccepted) {
   AddReplica(3, {});
   proto::ManifestSnapshot& manifest = *replicas_[0].mutable_journals(0)->mutable_manifest();
