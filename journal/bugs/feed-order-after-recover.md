@@ -8,5 +8,6 @@
 - **Test:** `test_feed_after_recover.py`. The simulator requires a kept version to be that of an earlier insert of the event.
 - **Cost:** 8 bytes or so for each row of such a write. An erasure still gets a new version, because parts skip the erasures up to a version; it commutes with events. A writer of 4.0.0 ignores the field.
 - **The same in `accept-loss`:** Salvaged events followed newer ones. They now keep their versions while they lie within a pending part, and the resolution ends the shard's cursors once more. A coordinator of 4.0.0 would not, so beside one they get new versions.
+- **A gap in that fix:** The writer decided for a whole batch, so one duplicate or erased row outside the pending part, from the copy of an earlier loss, gave all rows new versions. An independent model tester found it. It now decides for each row (`test_second_accepted_loss_keeps_the_order_of_rows_from_the_copy_of_the_first`).
 - **A refused attempt came first:** If the journals tied, a dead writer restored first, and an event got the position and the tie order of its refused attempt. The insert parts that are not pending now wait for the second turn, and the entries of a former replica until the shard serves. `test_recover_gives_an_event_the_order_of_its_acknowledged_attempt` and the simulator's `commit order` check show it.
 - **Open:** An event that `quarantine restore`, a late node or a returning copy of a pending part inserts into a serving shard is a new change. With its old version, an open cursor would miss it. `test_feed_keeps_the_order_of_a_part_that_returns_after_recover` expects to fail.

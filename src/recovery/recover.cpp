@@ -368,8 +368,9 @@ class Recovery {
       requests.Spawn(AddStoredInserts(address, topology.GetClusterId(), logs));
     }
     co_await requests.WaitForAll();
-    CO_ASSIGN_OR_RETURN(
-        plan_, co_await replica_survey_.PlanManifests(topology, logs, selected_node_names_, survey.AreAllCoordinatorsCurrent()));
+    CO_ASSIGN_OR_RETURN(plan_,
+                        co_await replica_survey_.PlanManifests(topology, logs, selected_node_names_,
+                                                               survey.AreAllCoordinatorsCurrent()));
     co_return topology.GetMessage();
   }
 

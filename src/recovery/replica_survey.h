@@ -36,7 +36,8 @@ class ReplicaSurvey {
   // nodes, and only its losses are valid.
   Task<StatusOr<ManifestPlan>> PlanManifests(const Topology& topology,
                                              std::span<const proto::InspectLogResponse> logs,
-                                             std::set<std::string> node_names = {}, bool are_coordinators_current = false);
+                                             std::set<std::string> node_names = {},
+                                             bool are_coordinators_current = false);
   // Replaces the list on each restoring node of topology. Skips those of an earlier release.
   Task<Status> StorePendingParts(const Topology& topology, const EntriesByShard& pending_parts);
   // Reads the copies of each part, on nodes in this order, until one is intact. Returns the parts

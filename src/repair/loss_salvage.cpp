@@ -86,7 +86,8 @@ bool IsConfirmedCopy(const QuarantineEntry& entry, const LostParts& lost_parts) 
 Task<bool> WasDeletedWhileRead(NodeContext& context, std::string entry_id,
                                const StatusOr<RestoreCounts>& counts) {
   if (counts.ok() && counts->io_error.ok() && counts->unreadable_count == 0) co_return false;
-  co_return absl::IsNotFound((co_await context.store.FindQuarantineEntry(std::move(entry_id))).status());
+  co_return absl::IsNotFound(
+      (co_await context.store.FindQuarantineEntry(std::move(entry_id))).status());
 }
 
 // An entry that fails later returns no counts, so they are taken from each write.
@@ -149,7 +150,8 @@ Task<Status> SalvageLostRows(NodeContext& context, LostParts lost_parts, Restore
   for (bool needs_listing = true; std::exchange(needs_listing, false);) {
     CO_ASSIGN_OR_RETURN(std::vector<QuarantineEntry> entries,
                         co_await context.store.ListQuarantineEntries());
-    std::erase_if(entries, [&](const QuarantineEntry& entry) { return !listed_ids.insert(entry.id).second; });
+    std::erase_if(
+        entries, [&](const QuarantineEntry& entry) { return !listed_ids.insert(entry.id).second; });
     std::ranges::stable_partition(
         entries, [&](const QuarantineEntry& entry) { return IsConfirmedCopy(entry, lost_parts); });
     for (const QuarantineEntry& entry : entries) {

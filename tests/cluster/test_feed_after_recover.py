@@ -4,10 +4,13 @@ import json
 import os
 import signal
 
+from harness.disk_faults import flip_bit, list_part_files
+from harness.erasure import retract_events
 from harness.etcd import erase_etcd
 from harness.events import make_event
 from harness.operations import save_bulk_events
-from harness.single_shard import NODE_NAMES
+from harness.single_shard import NODE_NAMES, merge_insert_parts
+from harness.waiting import wait_until
 from test_accepted_loss import damage_every_copy
 
 EVENT_COUNT = 12
@@ -70,5 +73,45 @@ def test_feed_has_salvaged_events_before_later_ones(new_cluster):
     lines = cluster.run_command("changes").stdout.splitlines()
     assert len(lines) == report["salvaged_events"] + len(shipment_ids)
     events = [json.loads(line)["event"] for line in lines]
+    last_statuses = {event["shipment_id"]: event.get("status") for event in events}
+    assert {last_statuses[name] for name in shipment_ids} == {"last"}
+
+
+def lose_largest_part(cluster, damage_file):
+    part_id = max(cluster.list_parts(0), key=lambda part: part["bytes"])["id"]
+    cluster.run_command("local", "stop", *NODE_NAMES)
+    for name in NODE_NAMES:
+        paths = list_part_files(cluster.get_data_directory(name))
+        damage_file(next(path for path in paths if part_id in path.name))
+    cluster.start_processes(*NODE_NAMES)
+
+    def is_reported():
+        cluster.get_api().run_query("/v1/verify", {})
+        arguments = "accept-loss", "--shard=1", "--dry-run"
+        return part_id in cluster.run_command(*arguments, expected_exit_code=None).stdout
+
+    wait_until(is_reported, "the report of the lost part")
+
+
+def test_second_accepted_loss_keeps_the_order_of_rows_from_the_copy_of_the_first(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    api = cluster.get_api()
+    shipment_ids = [f"S{index}" for index in range(1000)]
+    # The first copy has these, and they are outside the time range of the second lost part.
+    retracted_events = [make_event(name, 0) for name in shipment_ids[::20]]
+    api.save_events([make_event(name, 100, description=name * 9) for name in shipment_ids])
+    api.save_events(retracted_events)
+    merge_insert_parts(cluster, lambda: [make_event("other", 100)])
+    retract_events(api, retracted_events)
+    lose_largest_part(cluster, lambda path: flip_bit(path, path.stat().st_size // 4))
+    cluster.run_command("accept-loss", "--shard=1", "--yes")
+    merge_insert_parts(cluster, lambda: [make_event("another", 100)])
+    lose_largest_part(cluster, os.unlink)
+    api.save_events([make_event(name, 40 * 86_400, status="last") for name in shipment_ids])
+    cluster.run_command("accept-loss", "--shard=1", "--yes")
+    changes = map(json.loads, cluster.run_command("changes").stdout.splitlines())
+    events = [change["event"] for change in changes if change["type"] == "event"]
+    assert len(events) > len(shipment_ids) + 100
     last_statuses = {event["shipment_id"]: event.get("status") for event in events}
     assert {last_statuses[name] for name in shipment_ids} == {"last"}

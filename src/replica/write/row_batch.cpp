@@ -122,11 +122,21 @@ Status RowBatch::KeepCommitVersions(std::span<const uint64_t> versions) {
   return OkStatus();
 }
 
+void RowBatch::DropCommitVersions(absl::FunctionRef<bool(RowView)> should_drop) {
+  for (size_t index = 0; index < commit_versions_.size(); ++index) {
+    if (should_drop(RowView(order_versions_[index].first))) commit_versions_[index] = UINT64_MAX;
+  }
+  if (std::ranges::count(commit_versions_, UINT64_MAX) == std::ssize(commit_versions_)) {
+    commit_versions_.clear();
+  }
+}
+
 std::optional<uint64_t> RowBatch::FindCommitVersion(RowView row) const {
   if (commit_versions_.empty()) return std::nullopt;
   const auto element =
       std::ranges::lower_bound(order_versions_, std::pair(row.GetBytes().data(), uint64_t{0}));
-  return commit_versions_[element - order_versions_.begin()];
+  const uint64_t version = commit_versions_[element - order_versions_.begin()];
+  return version == UINT64_MAX ? std::nullopt : std::optional(version);
 }
 
 bool RowBatch::HasRowWithin(const ManifestEntry& entry) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <optional>
 #include <span>
@@ -51,8 +53,10 @@ class RowBatch {
   std::optional<uint64_t> FindOrderVersion(RowView row) const;
   // versions is as in proto::WriteRequest. Fails unless the batch has as many order versions.
   Status KeepCommitVersions(std::span<const uint64_t> versions);
+  // Those rows get the version of their commit.
+  void DropCommitVersions(absl::FunctionRef<bool(RowView)> should_drop);
   bool HasCommitVersions() const { return !commit_versions_.empty(); }
-  // Empty without KeepCommitVersions. row is one of GetRows().
+  // Empty without KeepCommitVersions, or if it was dropped. row is one of GetRows().
   std::optional<uint64_t> FindCommitVersion(RowView row) const;
   // Of all input rows.
   int64_t GetMinTime() const { return keys_.empty() ? TimeRange().last : keys_.front().time_us; }

@@ -61,23 +61,21 @@ Status CheckNoLossSince(const ShardState& state, LogIndex checked_version) {
                    state.GetShardId(), checked_version);
 }
 
-// Whether no feed cursor can miss the rows of batch if they keep their commit versions. A restoring
-// shard has no cursor. No page passes a pending part, and its resolution ends every cursor of a
-// shard with losses, unless a coordinator of release 4.0 appends it.
-bool MayKeepCommitVersions(const Topology& topology, const ShardState& state,
-                           const RowBatch& batch) {
-  if (state.IsRestoring()) return true;
+// Leaves a row its commit version only if no feed cursor can miss it. A restoring shard has no
+// cursor. No page passes a pending part, and its resolution ends every cursor of a shard with
+// losses, unless a coordinator of release 4.0 appends it.
+void DropUnsafeCommitVersions(const Topology& topology, const ShardState& state, RowBatch& batch) {
+  if (state.IsRestoring()) return;
   const auto is_release_4_0 = [](const proto::Process& process) {
     return process.role() == proto::ROLE_COORDINATOR &&
            process.binary_version().starts_with("4.0.");
   };
-  if (state.GetManifest().GetLosses().empty() ||
-      std::ranges::any_of(topology.GetMessage().processes(), is_release_4_0)) {
-    return false;
-  }
+  const bool resets_feed = !state.GetManifest().GetLosses().empty() &&
+                           std::ranges::none_of(topology.GetMessage().processes(), is_release_4_0);
   const auto& pending_parts = state.GetManifest().GetPendingParts();
   auto match = pending_parts.end();
-  return std::ranges::all_of(batch.GetRows(), [&](RowView row) {
+  batch.DropCommitVersions([&](RowView row) {
+    if (!resets_feed) return true;
     const auto has_row = [row](const auto& element) {
       return element.second.visible_range.Contains(row.GetHash()) &&
              element.second.part.time_range.Contains(row.GetTime());
@@ -85,7 +83,7 @@ bool MayKeepCommitVersions(const Topology& topology, const ShardState& state,
     if (match == pending_parts.end() || !has_row(*match)) {
       match = std::ranges::find_if(pending_parts, has_row);
     }
-    return match != pending_parts.end();
+    return match == pending_parts.end();
   });
 }
 
@@ -205,10 +203,11 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
       is_small ? parse()
                : co_await RunOnWorker(context_.runtime.workers, Lane::kCompute, std::move(parse)));
 
-  if (const auto& versions = request.commit_versions();
-      !versions.empty() && (request.erasure_evidence() != proto::ERASURE_EVIDENCE_CERTAIN ||
-                            MayKeepCommitVersions(*context_.topology, state_, *batch))) {
+  if (const auto& versions = request.commit_versions(); !versions.empty()) {
     CO_RETURN_IF_ERROR(batch->KeepCommitVersions({versions.data(), size_t(versions.size())}));
+    if (request.erasure_evidence() == proto::ERASURE_EVIDENCE_CERTAIN) {
+      DropUnsafeCommitVersions(*context_.topology, state_, *batch);
+    }
   }
   batch->erasure_evidence = request.erasure_evidence();
   if (request.has_erasure_check_version() ||

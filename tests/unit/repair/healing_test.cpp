@@ -343,39 +343,39 @@ class LostMergeTest : public HealingTest {
 
   // Accepts the loss of a merged part, of which only the node at index_ has the inputs.
   void SetUp() override {
-  index_ = GetWriterIndex() + 1;
-  for (size_t row_index = 0; row_index < kRowCount; ++row_index) {
-    ASSERT_EQ(WriteRow(1, row_index), OkStatus());
-  }
-  world_.RunFor(300ms);
-  ASSERT_EQ(ListParts(index_).parts_size(), kRowCount);
-  GetNode(index_).process.Crash();
-  world_.RunFor(20s);
-  const auto list = world_.RunTask(GetRouter(index_ + 1).ListParts(1, "")).value();
-  ASSERT_EQ(list.parts_size(), 1);
-  // A running node could still send the erased file, through an open descriptor.
-  for (const size_t other : {index_ + 1, index_ + 2}) {
-    GetNode(other).process.Crash();
-    GetDisk(other).EraseFile(list.parts(0).path());
-  }
-  for (Server* node : cluster_.GetNodes()) cluster_.StartServer(*node);
-  WaitUntilReady();
-  ASSERT_EQ(ReadFile(index_, list.parts(0).path()), "");
-
-  proto::AcceptLossRequest removal;
-  removal.set_shard_id(GetShardId());
-  removal.set_membership_version(GetStatus().topology().shards(0).membership_version());
-  *removal.add_parts() = list.parts(0).entry().id();
-  ASSERT_EQ(world_.RunTask(GetRouter().CallCoordinator(kAcceptLossMethod, removal)).status(),
-            OkStatus());
-  // As the gateway does, which salvages only once no replica lists the part.
-  for (size_t node_index = 0; node_index < 3; ++node_index) {
-    for (size_t attempt = 0; ListParts(node_index).parts_size() > 0; ++attempt) {
-      ASSERT_LT(attempt, 1000);
-      world_.RunFor(10ms);
+    index_ = GetWriterIndex() + 1;
+    for (size_t row_index = 0; row_index < kRowCount; ++row_index) {
+      ASSERT_EQ(WriteRow(1, row_index), OkStatus());
     }
-  }
-  *request_.add_losses() = list.parts(0).entry();
+    world_.RunFor(300ms);
+    ASSERT_EQ(ListParts(index_).parts_size(), kRowCount);
+    GetNode(index_).process.Crash();
+    world_.RunFor(20s);
+    const auto list = world_.RunTask(GetRouter(index_ + 1).ListParts(1, "")).value();
+    ASSERT_EQ(list.parts_size(), 1);
+    // A running node could still send the erased file, through an open descriptor.
+    for (const size_t other : {index_ + 1, index_ + 2}) {
+      GetNode(other).process.Crash();
+      GetDisk(other).EraseFile(list.parts(0).path());
+    }
+    for (Server* node : cluster_.GetNodes()) cluster_.StartServer(*node);
+    WaitUntilReady();
+    ASSERT_EQ(ReadFile(index_, list.parts(0).path()), "");
+
+    proto::AcceptLossRequest removal;
+    removal.set_shard_id(GetShardId());
+    removal.set_membership_version(GetStatus().topology().shards(0).membership_version());
+    *removal.add_parts() = list.parts(0).entry().id();
+    ASSERT_EQ(world_.RunTask(GetRouter().CallCoordinator(kAcceptLossMethod, removal)).status(),
+              OkStatus());
+    // As the gateway does, which salvages only once no replica lists the part.
+    for (size_t node_index = 0; node_index < 3; ++node_index) {
+      for (size_t attempt = 0; ListParts(node_index).parts_size() > 0; ++attempt) {
+        ASSERT_LT(attempt, 1000);
+        world_.RunFor(10ms);
+      }
+    }
+    *request_.add_losses() = list.parts(0).entry();
   }
 
   size_t index_ = 0;
@@ -402,10 +402,12 @@ TEST_F(LostMergeTest, SalvageReadsTheReplacementsOfEntries) {
   while (ListParts().parts().empty()) world_.RunFor(1ms);
   // As a purge of erased rows does, it gives each entry a new id.
   const std::string directory = JoinPath(kDataDirectory, kQuarantineDirectoryName);
-  for (const auto files = GetDisk(index_).ListDirectoryWithErrors(directory); const DirectoryEntry& file : *files) {
+  for (const auto files = GetDisk(index_).ListDirectoryWithErrors(directory);
+       const DirectoryEntry& file : *files) {
     std::string name = file.name;
     name.insert(name.rfind('.'), "0");
-    ASSERT_EQ(GetDisk(index_).RenameFile(JoinPath(directory, file.name), JoinPath(directory, name)), OkStatus());
+    ASSERT_EQ(GetDisk(index_).RenameFile(JoinPath(directory, file.name), JoinPath(directory, name)),
+              OkStatus());
   }
   do {
     response = world_.RunTask(call_salvage());
