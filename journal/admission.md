@@ -292,7 +292,7 @@ and 22,000 to 25,000 lookups a second, and this one has 50 to 57 ms and 19,000 t
 A limit protects the commits, but a client whose requests wait opens more connections, and the health check waits behind those. An independent model tester found that. Newest first buries the second step of
 a handshake under new first ones. Nothing before the handshake tells a health check from a flood on the same address.
 
-**The end of a connection tells a client with a key from one without.** So `HandshakePriority` counts, for each address, the handshakes after which no request was authorized. Above 25 a second, that address gets the
+**The end of a connection tells a client with a key from one without.** So `HandshakePriority` counts, for each address, the handshakes after which no request was authorized. Above five a second, that address gets the
 one thread at nice 10. The client with 2,000 connections uses them, and other addresses are not affected. A limit on the rate was not built, because it would starve a proxy's other clients on an idle machine.
 The RPC port is left alone: a local cluster's peers share one address, and abandon handshakes when they are short of CPU time.
 
@@ -303,6 +303,8 @@ The RPC port is left alone: a local cluster's peers share one address, and aband
 | before | 9, 14, 13 | 121, 565, 176 | 2,365, 2,009, 982 |
 | now | 13, 17, 15 | 38, 39, 23 | 1,400, 3,323, 1,309 |
 
+Those runs had a threshold of 25 a second. At a load average of 160, the flood itself made only 25 to 35 for each node, so it kept the normal priority, and the p50 was 420 to 660.
+With five a second, at a load average of 180, it was 23, 25 and 23, against 18, 16 and 19 without the flood.
 The p99 is presumably the wait of the writer's own new connections. `SCHED_IDLE` was not tried: such a thread can hold a lock of OpenSSL or of the allocator for which the event loop waits.
 
 ### Size, counted again

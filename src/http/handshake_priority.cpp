@@ -8,10 +8,10 @@ namespace waybill {
 namespace {
 
 // A host keeps the normal priority with one unused handshake in this interval. That is well above
-// the rate of health checks, and about a fiftieth of a core.
-constexpr Duration kHandshakeInterval = 40ms;
-// Allows a burst of 100, as when a client drops its idle connections.
-constexpr Duration kBurstDuration = 100 * kHandshakeInterval;
+// the rate of health checks, and about a hundredth of a core.
+constexpr Duration kHandshakeInterval = 200ms;
+// Allows a burst of 25, as when a client drops the connections that it has opened in advance.
+constexpr Duration kBurstDuration = 25 * kHandshakeInterval;
 
 }  // namespace
 

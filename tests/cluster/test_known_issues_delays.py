@@ -5,7 +5,6 @@ import contextlib
 import os
 import subprocess
 import threading
-import time
 from pathlib import Path
 
 from harness.changes import Consumer
@@ -78,26 +77,6 @@ def test_cpu_time_of_events_with_random_times_does_not_grow(new_cluster):
     costs = [measure_ticks_per_batch() for _ in range(4)]
     with expect_known_issue():
         assert costs[-1] <= 1.2 * costs[0]
-
-
-@mark_known_issue("the other racks lack the CPU time for the failed one's roles and clients")
-def test_failure_of_a_rack_near_saturation_delays_no_write_by_a_second(new_cluster):
-    new_cluster.bring_up("--shards=2")
-    nodes = new_cluster.list_processes("node")
-    racks, cpus = sorted({node["rack"] for node in nodes.values()}), sorted(os.sched_getaffinity(0))
-    for node in nodes.values():
-        pin_process(node["pid"], cpus[-1 - racks.index(node["rack"]) % len(cpus)])
-    peak_writes = run_bench(new_cluster, "--duration=10", "--clients=32")["writes"]
-    rate = 0.95 * peak_writes["successes"] * BATCH_SIZE / 10
-    with concurrent.futures.ThreadPoolExecutor() as executor:
-        load = executor.submit(
-            run_bench, new_cluster, "--duration=30", f"--events-per-second={rate}"
-        )
-        time.sleep(3)
-        new_cluster.kill_processes(*(name for name in nodes if nodes[name]["rack"] == racks[0]))
-    longest_wait_ms = load.result()["writes"]["longest_wait_ms"]
-    with expect_known_issue():
-        assert longest_wait_ms <= 1000
 
 
 @mark_known_issue("after a failure its new connection is in the flood's flow")

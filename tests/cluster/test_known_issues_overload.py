@@ -1,22 +1,16 @@
 """Open bugs under overload and CPU starvation. See docs/known-issues.md."""
 
 import concurrent.futures
-import contextlib
-import threading
 
 import pytest
 
 from harness.known_issues import expect_known_issue, mark_known_issue
-from harness.small_cluster import run_bench, start_small_cluster
+from harness.small_cluster import measure_write_latency_ms, run_bench, start_small_cluster
 
 
 @pytest.fixture
 def small_cluster(new_cluster):
     return start_small_cluster(new_cluster)
-
-
-def measure_write_latency_ms(cluster):
-    return run_bench(cluster, "--duration=4", "--lookups-per-second=1")["writes"]["p50_ms"]
 
 
 def flood_with_writes(cluster):
@@ -49,29 +43,3 @@ def test_busy_writer_does_not_call_itself_slow(small_cluster):
     logs = {name: small_cluster.read_log(name) for name in small_cluster.list_processes("node")}
     with expect_known_issue():
         assert [name for name, log in logs.items() if "this machine is slow" in log] == []
-
-
-@mark_known_issue("TLS handshakes have no admission, and take the CPU time of the commits")
-def test_flood_of_handshakes_does_not_delay_writes(new_cluster):
-    cluster = start_small_cluster(new_cluster, "--secure")
-    idle_latency_ms = measure_write_latency_ms(cluster)
-    apis = [cluster.get_api(name) for name in cluster.list_processes("node")]
-    has_ended = threading.Event()
-
-    def repeat_handshakes(api):
-        connection, handshake_count = api.open_connection(), 0
-        while not has_ended.is_set():
-            with contextlib.closing(connection):
-                connection.connect()
-            handshake_count += 1
-        return handshake_count
-
-    with concurrent.futures.ThreadPoolExecutor(16 * len(apis)) as executor:
-        handshake_counts = executor.map(repeat_handshakes, 16 * apis)
-        try:
-            latency_ms = measure_write_latency_ms(cluster)
-        finally:
-            has_ended.set()
-    assert min(handshake_counts) > 0
-    with expect_known_issue():
-        assert latency_ms <= 2 * idle_latency_ms

@@ -18,3 +18,7 @@ def run_bench(cluster, *flags):
     result = cluster.run_json_command("bench", "--timeout=5", *flags, expected_exit_code=None)
     assert result["wrong_answers"]["total"] == 0
     return result
+
+
+def measure_write_latency_ms(cluster):
+    return run_bench(cluster, "--duration=4", "--lookups-per-second=1")["writes"]["p50_ms"]

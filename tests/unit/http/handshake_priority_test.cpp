@@ -23,16 +23,16 @@ class HandshakePriorityTest : public testing::Test {
 };
 
 TEST_F(HandshakePriorityTest, HealthChecksAndABurstKeepTheNormalPriority) {
-  RecordHandshakes(1000, 100ms);
-  RecordHandshakes(90, 0s);
+  RecordHandshakes(1000, 250ms);
+  RecordHandshakes(20, 0s);
   EXPECT_FALSE(priority_.IsLow(kHost));
 }
 
 TEST_F(HandshakePriorityTest, FloodLowersThePriorityOfItsHostUntilShortlyAfterItsEnd) {
-  RecordHandshakes(10'000, 2ms);
+  RecordHandshakes(1000, 50ms);
   EXPECT_TRUE(priority_.IsLow(kHost));
   EXPECT_FALSE(priority_.IsLow("10.0.0.2"));
-  world_.RunFor(5s);
+  world_.RunFor(6s);
   EXPECT_FALSE(priority_.IsLow(kHost));
 }
 
