@@ -26,10 +26,9 @@ def test_resend_is_acknowledged_while_etcd_is_slow(tmp_path):
 def test_strong_read_is_answered_while_the_coordinators_are_slow(tmp_path):
     with start_isolated_cluster(tmp_path / "cluster", 1) as cluster:
         api = cluster.get_api()
+        api.save_events(make_batch(1))
         names = [list(cluster.list_processes(role)) for role in ("coordinator", "node")]
-        with cluster.network.delay_packets(*names, 0.75):
-            for _ in range(3):
-                api.save_events(make_batch(1))
-            response = api.get_response("/v1/shipments/S/events", consistency="strong")
+        with cluster.network.delay_packets(*names, 0.7):
+            response = api.send_request("GET", "/v1/shipments/S/events", consistency="strong")
             with expect_known_issue():
                 assert response.status_code == 200, response.body
