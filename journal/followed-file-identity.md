@@ -51,9 +51,10 @@ The model permits a false gap and reordering in one case: `copytruncate` of a fi
 | Reject the first row after a truncation if the writer has ever split a line | With real logrotate and a buffered writer, it rejected valid rows in 6 of 6 runs, so I undid it. |
 | Reject every such row | It loses a valid event at each rotation. |
 | Reject it if its first cell is shorter than an earlier one, and none had its shape | The shape is the size, and whether the first byte is a digit. It stored `23` of `123` beside `45`. |
-| **The same, or if a longer one had its first byte at a later offset** | Chosen. It stores no rest of a cell that has the form of an earlier one. Ids of one width, and ids such as `S45` and `S123`, cost nothing. With `45` and `123`, a valid `45` is rejected and saved. |
+| The same, or if a longer one had its first byte at a later offset | A tester showed that it rejected a valid row at most rotations: quoted ids, times, and `794698123456` beside `1Z999AA10123456784`. |
+| **The same, if a suffix also had its shape, and it is no date** | Chosen. A closing quote does not count. It stores no rest of a cell that has the form of an earlier one. Ids of one width, and ids such as `S45` and `S123`, cost nothing. With `45` and `123`, a valid `45` is rejected and saved. |
 
-The shapes are four words in the position. I first sampled 64 lines of each batch, and a
+The shapes are six words in the position. I first sampled 64 lines of each batch, and a
 tester showed both errors: a backlog's later shapes were missed, and a line within a quoted cell counted as a row.
 
 ## What no rule can decide

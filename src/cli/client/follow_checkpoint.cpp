@@ -37,6 +37,8 @@ FollowPosition ParsePosition(const Json& entry) {
   size_masks = entry.value("first_cell_sizes", size_masks);
   auto& inner_byte_masks = position.first_cell_shapes.inner_byte_masks;
   inner_byte_masks = entry.value("first_cell_bytes", inner_byte_masks);
+  auto& suffix_size_masks = position.first_cell_shapes.suffix_size_masks;
+  suffix_size_masks = entry.value("first_cell_suffix_sizes", suffix_size_masks);
   position.live_inode = entry.value("live_inode", uint64_t{0});
   return position;
 }
@@ -50,6 +52,7 @@ Json FormatPosition(const FollowPosition& position) {
   entry["csv_delimiter"] = std::string(1, position.csv_delimiter);
   entry["first_cell_sizes"] = position.first_cell_shapes.size_masks;
   entry["first_cell_bytes"] = position.first_cell_shapes.inner_byte_masks;
+  entry["first_cell_suffix_sizes"] = position.first_cell_shapes.suffix_size_masks;
   entry["live_inode"] = position.live_inode;
   return entry;
 }

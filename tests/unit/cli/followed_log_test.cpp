@@ -1,5 +1,6 @@
 // The cases of a followed log that followed_log_model_test.cpp does not draw.
 #include "cli/client/followed_log.h"
+#include "cli/client/first_cell_shapes.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
@@ -136,6 +137,21 @@ TEST_F(FollowedLogTest, FirstRowAfterATruncationNeedsTheShapeOfAnEarlierOne) {
   std::filesystem::rename(path_, path_ + ".9");
   AppendText(path_, "8,8\n");
   EXPECT_THAT(FollowLog(), ElementsAre("8,8")) << "a rename loses no text";
+}
+
+TEST(FirstCellShapesTest, ShorterCellIsSuspectOnlyIfItCanEndALongerOne) {
+  for (const auto& [short_row, long_row] :
+       {std::pair(R"("QA-9",1)", R"("QA-10",1)"),
+        {"2026-12-01T00:00:00Z,a", "2026-12-01T00:00:00.250Z,a"},
+        {"794698123456,1", "1Z999AA10123456784,1"}}) {
+    FirstCellShapes shapes;
+    shapes.AddRow(short_row, ',');
+    shapes.AddRow(long_row, ',');
+    EXPECT_FALSE(shapes.MayBeCutRow(short_row, ',')) << short_row;
+    for (std::string_view rest = long_row + 1; !rest.starts_with(','); rest.remove_prefix(1)) {
+      EXPECT_TRUE(shapes.MayBeCutRow(rest, ',')) << rest;
+    }
+  }
 }
 
 TEST_F(FollowedLogTest, DeletedFileThatWasIdleWithoutALeaseIsNoGap) {
