@@ -74,7 +74,7 @@ These ran on the code before the [fix of seed 201177](bugs/duplicate-in-an-accep
 | 201177 | A resend was acknowledged as a duplicate of an event whose loss had just been accepted. | Fixed |
 | 200781 | `recover` reports an old damaged quarantine entry. | A known issue, with a test |
 | 203225 | A seeding replica made no progress for 60 s at a transfer rate of 4 KiB/s. | Fixed: each step of an index build charged 512 KiB to the transfer pacer. |
-| 203366 | After a restart, a node keeps the file of an uncommitted part that it had quarantined. | A known issue, with a test; not diagnosed |
+| 203366 | After a restart, a node keeps the file of an uncommitted part that it had quarantined. | [Fixed](bugs/second-copy-of-a-quarantined-part.md) |
 | 202527 | The run exceeded the simulator's limit of CPU time. | With the later fixes it passes in 160 s. Over 70% of a profile was the checker, which lists all events for each page of an export. |
 
 **Healing at a low `max_transfer_rate` had become slower.** With 190 MB at 2 MiB/s, the script took 70 s before index builds shared the pacer, and 145 s

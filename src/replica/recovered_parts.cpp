@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "replica/expiry_cleanup.h"
+#include "storage/decided_entries.h"
 
 namespace waybill {
 namespace {
@@ -19,6 +20,22 @@ bool IsListedWithoutCopy(const NodeContext& context, PartId id) {
            return (part != nullptr && !context.store.FindDamagedCopy(part->entry.part)) ||
                   state->GetManifest().GetPendingParts().contains(id);
          });
+}
+
+// A segment keeps the record of a quarantined part. As an undecided part it would stay until the
+// shard's next insert, and a confirmation would repeat its erasures.
+Task<std::optional<QuarantineCause>> FindDecision(NodeContext& context, PartInfo info) {
+  constexpr size_t kMaxEntryCount = 4;  // Damaged or rewritten copies have entries of their own.
+  if (GetEpoch(info.id.incarnation) != GetEpoch(context.incarnation) ||
+      !context.store.FindDamagedCopy(info)) {
+    co_return std::nullopt;
+  }
+  const auto entries =
+      co_await context.store.ListQuarantineEntries(FormatPartId(info.id) + "-", kMaxEntryCount);
+  for (const QuarantineEntry& entry : entries.value_or(std::vector<QuarantineEntry>())) {
+    if (entry.record.part_id == info.id && IsDecidedEntry(entry)) co_return entry.record.cause;
+  }
+  co_return std::nullopt;
 }
 
 }  // namespace
@@ -52,6 +69,8 @@ Task<> RecoveredParts::AssignParts() {
 
 Task<Status> RecoveredParts::AssignPart(PartId id) {
   const auto description = co_await context_.store.DescribePart(id);
+  std::optional<QuarantineCause> decision;
+  if (description.ok()) decision = co_await FindDecision(context_, description->info);
   if (IsKnownPart(context_, id) || !context_.store.HasPart(id)) co_return OkStatus();
   const auto quarantine = [&](QuarantineReason reason, std::string detail) {
     LogWarning("quarantining a part", {{"part", id}, {"detail", detail}});
@@ -69,6 +88,8 @@ Task<Status> RecoveredParts::AssignPart(PartId id) {
   const bool is_own_cluster = description->cluster_id == context_.topology->GetClusterId();
   if (is_own_cluster && info.id != id) {
     quarantine(QuarantineReason::kUnknown, fmt::format("the file holds part {}", info.id));
+  } else if (is_own_cluster && decision) {
+    context_.store.QuarantinePart(id, *std::move(decision));
   } else if (!is_own_cluster || !(DeletePartIfExpired(context_, info) || AssignToReplicas(info))) {
     quarantine(QuarantineReason::kForeign,
                fmt::format("it belongs to hashes [{:#x}, {:#x}] of cluster {:016x}",
