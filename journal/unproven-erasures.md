@@ -44,7 +44,7 @@ Testers broke the first version four times, always because one clause was missin
 |---|---|
 | Refused, and later events are in the manifest | Proof 2. |
 | Refused, and the log lost the later events too | Proof 2, because `recover` inserts the events of all pending parts on all replicas first. |
-| Acknowledged, and a 4.0 writer or a relay committed a covered event with or behind it | No proof: the sender raises the erasure's order version above the covered events of its own part, and of the same process's later undecided entries. |
+| Acknowledged, and a 4.0 writer or a relay committed a covered event with or behind it | No proof: the sender raises the erasure's order version above the covered events of its own part, and, if it was still undecided at the recovery, of the same process's later entries. |
 | Refused, and the writer runs 4.0 | The sender evaluates both proofs on its own replica first. |
 | Refused after a loss of erasures | Proof 1: its commit version exceeds the loss's `erasure_version`. |
 
@@ -77,7 +77,7 @@ The second option of the first table needed such a field to be exact. Here a mis
 
 ## Limits
 
-- The clocks still decide if the log has lost the later event too, if a merge has mixed it with reinserted rows, or if its coordinator ran 4.0.
+- The clocks still decide if the log has lost the later event too, in a second recovery or a merge during the first, or if its coordinator ran 4.0.
 - A refused erasure that no replica has decided, and that covers no later event, still takes effect late, as any request without an answer may. It then
   removes only events that were first written before it.
 - Two writers can each replicate a part on one head, an erasure and then a covered event, before either commits. If the log loses the commit before a journal has
@@ -96,4 +96,5 @@ If no copy of an erasure is left on a disk or in memory, no rule can keep its ev
 until a merge applies it, and the manifest has only the lost part's row count, hash range and one 64-bit digest of all its rows. `accept-loss` could
 only drop every older event of those hashes, which destroys acknowledged events to hide a few. A further copy, in etcd or in the journals, moves the limit
 from three lost copies to more. Rewriting the parts before the acknowledgement would remove the bytes, at up to 128 MiB for each day of a shipment,
-and `erase --wait` already offers that; resends would still return. So the command reports the loss as one of erasures.
+and `erase --wait` already offers that; resends would still return. Audit lines and a backup's `erasures/` may name them, but the cluster does not know where those are.
+So the command reports the loss as one of erasures.

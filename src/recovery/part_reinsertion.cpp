@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "common/log.h"
 #include "manifest/pending_parts.h"
 #include "recovery/copy_scanner.h"
 #include "runtime/backoff.h"
+#include "storage/decided_entries.h"
 
 namespace waybill {
 namespace {
@@ -31,6 +33,21 @@ Task<Status> ReinsertParts(NodeContext& context, std::vector<PartInfo> parts, Ha
   const RestoreOptions options{.cluster_id = cluster_id,
                                .hash_range = hash_range,
                                .get_cutoff = [&context] { return context.topology->GetCutoff(); }};
+  // A segment keeps the record of a quarantined part, and that copy does not show the decision.
+  std::set<PartId> decided_ids;
+  if (std::ranges::any_of(parts, HasErasureRows)) {
+    CO_ASSIGN_OR_RETURN(const auto entries, co_await context.store.ListQuarantineEntries());
+    for (const QuarantineEntry& entry : entries) {
+      if (IsDecidedEntry(entry)) decided_ids.insert(entry.record.part_id);
+    }
+  }
+  const RowWriter write_with_evidence = [&](ReinsertedRows rows) {
+    if (rows.erasure_evidence == proto::ERASURE_EVIDENCE_UNDECIDED &&
+        decided_ids.contains(rows.part_id)) {
+      rows.erasure_evidence = proto::ERASURE_EVIDENCE_DECIDED;
+    }
+    return write_rows(std::move(rows));
+  };
   for (std::span<const PartInfo> remaining_parts = parts; !remaining_parts.empty();) {
     const std::vector<PartInfo> batch = TakeScanBatch(remaining_parts);
     std::map<PartId, IntactCopy> copies =
@@ -41,7 +58,7 @@ Task<Status> ReinsertParts(NodeContext& context, std::vector<PartInfo> parts, Ha
       if (found == copies.end()) continue;
       CO_ASSIGN_OR_RETURN(const RestoreCounts counts,
                           co_await RestorePartCopy(context.runtime, std::move(found->second.copy),
-                                                   options, write_rows));
+                                                   options, write_with_evidence));
       if (!counts.description || counts.unreadable_count > 0) {
         co_return MakeError(StatusCode::kUnavailable, "part {} was damaged while it was read",
                             part.id);

@@ -1,6 +1,7 @@
 #include "repair/unproven_erasures.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "common/log.h"
@@ -134,6 +135,16 @@ Task<WriteResult> RaiseAboveEvents(ReinsertedRows& erasures, ReinsertedRows even
 Task<Status> RaiseAboveChain(NodeContext& context, ReinsertedRows& erasures) {
   CO_ASSIGN_OR_RETURN(const std::vector<QuarantineEntry> entries,
                       co_await context.store.ListQuarantineEntries());
+  // A part that was quarantined while the node ran had left the chain. Its writer's later parts are
+  // here too, as long as a segment has had their records, and prove its failure.
+  const auto is_erasure_part = [&](const QuarantineEntry& entry) {
+    return entry.record.part_id == erasures.part_id;
+  };
+  const auto was_in_chain = [](const QuarantineEntry& entry) {
+    return entry.record.cause.detail.starts_with(kEarlierRunDetailPrefix);
+  };
+  auto copies = entries | std::views::filter(is_erasure_part);
+  if (copies.empty() || !std::ranges::all_of(copies, was_in_chain)) co_return OkStatus();
   HashRange hash_range = HashRange::MakeEmpty();
   for (const RowView row : SplitRows(erasures.bytes)) hash_range.Include(row.GetHash());
   for (const QuarantineEntry& entry : entries) {

@@ -38,6 +38,10 @@ def get_writer_name(cluster):
     return cluster.get_status()["shards"][0]["writer"]
 
 
+def make_clock_environment(offset_seconds):
+    return {"LD_PRELOAD": WRONG_CLOCK_PATH, "WAYBILL_CLOCK_OFFSET_SECONDS": offset_seconds}
+
+
 def signal_processes(pids, signal_number):
     """Unlike Cluster.send_signal, add no latency for a lookup of the pids."""
     for pid in pids:
@@ -97,7 +101,7 @@ def test_restart_of_the_cluster_commits_no_refused_erasure(cluster):
 
 @pytest.mark.parametrize("is_etcd_lost", [pytest.param(False, marks=pytest.mark.soak), True])
 def test_wrong_clock_hides_no_event_that_followed_a_refused_erasure(cluster, is_etcd_lost):
-    environment = {"LD_PRELOAD": WRONG_CLOCK_PATH, "WAYBILL_CLOCK_OFFSET_SECONDS": 120}
+    environment = make_clock_environment(120)
     _, other_names = write_around_refused_erasure(cluster, signal.SIGKILL, environment=environment)
     cluster.run_command("local", "down")
     if is_etcd_lost:

@@ -6,6 +6,7 @@
 #include "manifest/accepted_loss.h"
 #include "manifest/log_record.h"
 #include "replica/state/shard_state.h"
+#include "storage/decided_entries.h"
 
 namespace waybill {
 
@@ -197,9 +198,8 @@ void ShardState::AddRecoveredPart(const PartInfo& info, bool is_retired) {
   // regressed, and the journal's last edits are not synced. So its rows may be in no other part.
   if (!is_retired && (info.id.GetOrigin() == PartOrigin::kMerge ||
                       GetEpoch(info.id.incarnation) != GetEpoch(context_.incarnation))) {
-    QuarantinePart(
-        info.id, QuarantineReason::kUnknown,
-        fmt::format("from an earlier run, and not in manifest version {:#x}", GetVersion()));
+    QuarantinePart(info.id, QuarantineReason::kUnknown,
+                   fmt::format("{} manifest version {:#x}", kEarlierRunDetailPrefix, GetVersion()));
     return;
   }
   // A recovered insert part was built on the current head or an earlier one.

@@ -30,6 +30,7 @@ struct ErasureCheck {
   int64_t cutoff_us = kNoCutoff;
   uint64_t epoch = 0;
   uint64_t confirmed_commit_version = 0;
+  bool is_recovered = false;  // No acknowledged part of an earlier epoch remains to be inserted.
 };
 
 // Order versions come from the writers' clocks, which may be wrong. Commit versions need no clock,
@@ -41,6 +42,7 @@ bool IsLaterEvent(const ErasureCheck& check, const Candidate& candidate, const C
   if (candidate.commit_version == 0 || event.commit_version < candidate.commit_version)
     return false;
   const uint64_t epoch = GetEpoch(candidate.commit_version);
+  if (epoch < check.epoch && check.is_recovered) return GetEpoch(event.commit_version) == epoch;
   return epoch < check.epoch ? part.last_epoch == epoch
                              : event.commit_version <= check.confirmed_commit_version;
 }
@@ -93,6 +95,7 @@ StatusOr<ErasureCheck> PrepareCheck(const ShardState& state, const RowBatch& bat
   ErasureCheck check{.cutoff_us = state.GetCutoff(),
                      .epoch = GetEpoch(state.GetVersion()),
                      .confirmed_commit_version = state.GetManifest().GetConfirmedCommitVersion()};
+  check.is_recovered = !state.IsRestoring() && state.GetManifest().GetPendingParts().empty();
   for (uint32_t index = 0; index < batch.GetRows().size(); ++index) {
     const RowView row = batch.GetRows()[index];
     const uint64_t order_version = batch.FindOrderVersion(row).value_or(0);
