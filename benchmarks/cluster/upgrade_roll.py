@@ -36,14 +36,18 @@ def start_seeding(cluster: Cluster) -> int:
     return operation_id
 
 
-def run_roll(scenario: Scenario, binary_path: Path) -> float:
-    """Return its duration in seconds."""
-    cluster, batch_size = scenario.cluster, scenario.arguments.batch_size
-    flags, start_time = ["--batch-size", batch_size] if batch_size else [], time.monotonic()
+def roll_cluster(cluster: Cluster, binary_path: Path, *flags: object) -> None:
     local, directory = shlex.join([str(BINARY_PATH), "local"]), shlex.quote(str(cluster.directory))
     command = f"{local} stop {{name}} --dir {directory} && {local} start {{name}} --dir {directory}"
     command += f" --binary {shlex.quote(str(binary_path))}"
     cluster.run_command("upgrade", "roll", "--exec", command, *flags, timeout_seconds=None)
+
+
+def run_roll(scenario: Scenario, binary_path: Path) -> float:
+    """Return its duration in seconds."""
+    cluster, batch_size = scenario.cluster, scenario.arguments.batch_size
+    flags, start_time = ["--batch-size", batch_size] if batch_size else [], time.monotonic()
+    roll_cluster(cluster, binary_path, *flags)
     assert bool(list_outdated_processes(cluster)) is (binary_path != BINARY_PATH)
     assert has_seeding_replica(cluster), "the seeding has ended; raise --preload-seconds"
     return time.monotonic() - start_time
