@@ -15,6 +15,7 @@ constexpr Duration kMaxProgressDelay = 1s;
 constexpr Duration kPollInterval = 100ms;
 // A job ends this long after the last request for it.
 constexpr Duration kJobLifetime = 1min;
+constexpr Duration kStartIntervalPerNode = 100ms;
 constexpr size_t kMaxJobCount = 64;
 constexpr int kMaxFailureCount = 100;
 
@@ -130,6 +131,11 @@ Task<StatusOr<proto::PurgeErasedRowsResponse>> ErasurePurgeService::HandlePurge(
 }
 
 Task<> ErasurePurgeService::RunJob(std::shared_ptr<Job> job) {
+  // Each stage replaces files on every node. All at once, that stalls the syncs of a shared disk,
+  // so nodes with writes start in turn (journal/background-work.md).
+  if (context_->transfers->GetPacer().HasRecentSyncs()) {
+    co_await SleepFor(context_->runtime.clock, context_->GetStartRank() * kStartIntervalPerNode);
+  }
   const ErasureVersions purged_versions = live_part_versions_;
   Status status = co_await WaitForManifests(*job);
   if (status.ok()) status = co_await WaitForUnlistedParts(*job);

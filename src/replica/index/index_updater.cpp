@@ -107,6 +107,7 @@ Task<> IndexUpdater::RunUpdates() {
   DiskSpaceMonitor& disk_space = context_.store.GetDiskSpace();
   while (true) {
     const uint64_t available_bytes = disk_space.GetAvailableBytes();
+    const uint64_t purge_number = requested_purge_number_;
     const StatusOr<bool> has_backlog = co_await UpdateIndex();
     last_error_ = has_backlog.status();
     if (has_backlog.ok()) {
@@ -117,10 +118,16 @@ Task<> IndexUpdater::RunUpdates() {
     }
     co_await SleepFor(context_.runtime.clock, delay / kPollsPerDelay);
     if (has_backlog.ok()) continue;
-    // Space that an operator adds ends the backoff.
+    // A purge, or space that an operator adds, ends the backoff.
+    const auto has_new_purge = [&] {
+      return requested_purge_number_ != purge_number || context_.IsPurgeWaiting();
+    };
     co_await disk_space.GetPollSignal().WaitUntil(
-        context_.runtime.clock, context_.GetTime() + backoff.GetNextDelay(),
-        [&] { return disk_space.GetAvailableBytes() > available_bytes + available_bytes / 4; });
+        context_.runtime.clock, context_.GetTime() + backoff.GetNextDelay(), [&] {
+          return has_new_purge() ||
+                 disk_space.GetAvailableBytes() > available_bytes + available_bytes / 4;
+        });
+    if (has_new_purge()) backoff.Reset();
   }
 }
 
@@ -131,10 +138,10 @@ Task<StatusOr<bool>> IndexUpdater::UpdateIndex() {
     is_loaded_ = true;
     // All nodes get a new index at once, and a build starts with a burst of page faults. So they
     // start in turn (journal/peak-season.md).
-    const int64_t rank = context_.node_id % context_.topology->GetMessage().processes_size();
     if (index_.GetRuns() == nullptr) {
-      co_await SleepFor(context_.runtime.clock,
-                        rank * context_.options.index.idle_delay / kStartsPerDelay);
+      co_await SleepFor(
+          context_.runtime.clock,
+          context_.GetStartRank() * context_.options.index.idle_delay / kStartsPerDelay);
     }
   }
   if (!context_.store.IsMaintenanceStarted()) co_return false;

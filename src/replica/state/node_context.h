@@ -74,6 +74,8 @@ struct NodeContext {
   std::function<void(const ShardState&, const proto::ShardEdit&)> on_edit;
 
   TimePoint GetTime() const { return runtime.clock.GetTime(); }
+  // Orders the starts of work that all nodes get at once.
+  int64_t GetStartRank() const { return node_id % topology->GetMessage().processes_size(); }
   // Whether a purge of erased rows waits for the removal of retired parts, which an index may pin.
   bool IsPurgeWaiting() const { return purge_wait_time > GetTime() - 1s; }
 };
