@@ -124,6 +124,17 @@ Six stay: the p99 at the standard load is the main figure. Three are within the 
 change takes the longest wait from about 750 ms to 500, and costs the lookups' p99. [On separate machines](separate-machines-at-the-limit.md) the final design showed no gain at peak season. The one with the pause from 80 ms
 had a third of release 4's longest wait there, but on noisier machines, where the final one did not run.
 
+On 10 CPUs, at commit 824548cc, in three alternating runs of 15 and 18 s with at most 0.01 withheld cores:
+
+| | release 4.0 | 4.1 |
+|---|---|---|
+| 48 x 3, standard load: thousand events/s | 418, 316, 487 | 491, 498, 490 |
+| longest wait, ms | 10,548, 16,742, 9,044 | 573, 606, 660 |
+| lookup p50, ms | 2,589, 4,522, 1,876 | 4,096, 5,014, 4,145 |
+| 24 x 3, peak season: longest wait, ms | 2,162, 6,063, 986 | 720, 585, 632 |
+| ack p50, ms | 313, 354, 342 | 260, 227, 246 |
+| the backlog's share of its rate | 0.77, 0.67, 0.75 | 0.63, 0.71, 0.61 |
+
 ## What the pauses and the probes broke
 
 An independent model tester found four regressions against 4.0, none under overload: [the pauses](bugs/pauses-without-overload.md) and [the longer probes](bugs/contention-doubles-failover.md)
