@@ -138,16 +138,7 @@ void SegmentLog::RequestSeal() {
   queue_changed_.NotifyAll();
 }
 
-// Without a spare the appends would extend a file. Each sync then commits the file system's journal,
-// which nodes on one disk share, and a purge discards the files of all nodes at once.
 void SegmentLog::DiscardUsedFiles() {
-  is_discard_pending_ = true;
-  if (!std::ranges::all_of(spares_, &Segment::is_recycled)) MarkUsedFilesDiscarded();
-  maintenance_needed_.NotifyAll();
-}
-
-void SegmentLog::MarkUsedFilesDiscarded() {
-  is_discard_pending_ = false;
   for (Segment& spare : std::exchange(spares_, {})) {
     if (spare.is_recycled) {
       sealed_.push_back(std::move(spare));
@@ -167,7 +158,7 @@ void SegmentLog::MarkUsedFilesDiscarded() {
 
 size_t SegmentLog::CountDiscardedFiles() const {
   return std::ranges::count_if(sealed_, &Segment::is_discarded) +
-         size_t{active_ && active_->is_discarded} + size_t{is_discard_pending_};
+         size_t{active_ && active_->is_discarded};
 }
 
 Task<Status> SegmentLog::EraseRecords(std::set<PartId> ids,
@@ -380,7 +371,7 @@ Task<> SegmentLog::WaitForMaintenance() {
 }
 
 TimePoint SegmentLog::GetZeroFillTime() const {
-  if (!spares_.empty() && !is_discard_pending_) return TimePoint::max();
+  if (!spares_.empty()) return TimePoint::max();
   if (!incomplete_spare_ || 2 * bytes_since_zero_fill_ >= kZeroFillChunkBytes) {
     return TimePoint::min();
   }
@@ -408,7 +399,7 @@ Task<Status> SegmentLog::ReclaimSegments() {
       first_error.Update(status);
       continue;
     }
-    // It has been discarded meanwhile, so the next pass removes the file.
+    // DiscardUsedFiles has run meanwhile, so the next pass removes the file.
     if (is_recycled && !segment->is_preallocated) continue;
     for (const PartId id : segment->part_ids) ForgetRecord(id);
     if (is_recycled) AddSpare(std::move(segment->file), /*is_recycled=*/true);
@@ -428,10 +419,10 @@ Task<Status> SegmentLog::ZeroFillChunk() {
     if (!is_complete.ok()) file->TruncateFile().IgnoreError();
     return is_complete;
   };
-  const StatusOr<bool> is_complete = co_await jobs_.RunJob(Lane::kSync, std::move(preallocate));
-  if (is_complete.value_or(false)) AddSpare(std::move(incomplete_spare_), /*is_recycled=*/false);
-  if (is_discard_pending_ && is_complete.value_or(true)) MarkUsedFilesDiscarded();
-  co_return is_complete.status();
+  CO_ASSIGN_OR_RETURN(const bool is_complete,
+                      co_await jobs_.RunJob(Lane::kSync, std::move(preallocate)));
+  if (is_complete) AddSpare(std::move(incomplete_spare_), /*is_recycled=*/false);
+  co_return OkStatus();
 }
 
 void SegmentLog::AddSpare(std::shared_ptr<SegmentFile> file, bool is_recycled) {

@@ -51,7 +51,6 @@ class SegmentLog {
   // Later parts go to another segment, so that the current one can be reclaimed.
   void RequestSeal();
   // Each file that has ever had a record is removed, not recycled, once its pin is released.
-  // The files stay in use until an unused spare exists, or its preallocation fails.
   void DiscardUsedFiles();
   // Those of the files that have yet to be removed.
   size_t CountDiscardedFiles() const;
@@ -90,7 +89,6 @@ class SegmentLog {
   Segment MakeSegment(uint64_t generation, std::shared_ptr<File> handle = nullptr) const;
   std::shared_ptr<Pin> CreatePin(Segment& segment);
   void ForgetRecord(PartId id);
-  void MarkUsedFilesDiscarded();
 
   Task<> RunAppendLoop();
   void SelectActiveSegment();
@@ -121,7 +119,6 @@ class SegmentLog {
   std::optional<Segment> active_;
   std::shared_ptr<Pin> active_pin_;
   bool is_seal_requested_ = false;
-  bool is_discard_pending_ = false;
   std::list<Segment> sealed_;
   std::deque<Segment> spares_;  // The newest is used first, so that surplus ones expire.
   std::shared_ptr<SegmentFile> incomplete_spare_;  // Reused by retries, so failures add no files.

@@ -163,46 +163,6 @@ TEST_F(PartStoreTest, SpareIsZeroFilledGraduallyButAheadOfAppends) {
             1);
 }
 
-TEST_F(PartStoreTest, DiscardedSegmentsAreReplacedWithoutExtendingAFile) {
-  options.segment_bytes = kMiB;
-  RestartAfterPowerLoss();
-  store->StartMaintenance();
-  world.RunFor(1s);
-  uint64_t sequence = 0;
-  const auto replace_part = [&] {
-    ASSERT_OK(AddDurably(MakeTestPart(++sequence)));
-    const std::string path = FindRecord(MakeTestPart(sequence)).first;
-    EXPECT_EQ(ReadFile(path).size(), options.segment_bytes) << "part " << sequence;
-    if (sequence > 1) store->DeletePart(MakeTestPartId(sequence - 1));
-    world.RunFor(10ms);
-  };
-  while (sequence < 400) replace_part();
-  const PartPointer old_part = MakeTestPart(sequence);
-
-  store->DiscardUsedSegments();
-  while (store->SpillDiscardedSegments() > 0 && sequence < 600) replace_part();
-
-  EXPECT_EQ(store->SpillDiscardedSegments(), 0);
-  for (const std::string& path : ListFiles("segments")) {
-    EXPECT_EQ(ReadFile(path).find(old_part->GetMemoryBytes()), std::string::npos) << path;
-  }
-}
-
-TEST_F(PartStoreTest, SegmentsAreDiscardedOnAFullDisk) {
-  for (uint64_t sequence = 1; sequence <= 30; ++sequence) {
-    ASSERT_OK(AddDurably(MakeTestPart(sequence)));
-    store->DeletePart(MakeTestPartId(sequence));
-    world.RunFor(100ms);
-  }
-  disk.GetOptions().capacity_bytes = 0;
-
-  store->DiscardUsedSegments();
-  world.RunFor(10s);
-
-  EXPECT_EQ(store->SpillDiscardedSegments(), 0);
-  EXPECT_THAT(store->ListResidualParts(), IsEmpty());
-}
-
 TEST_F(PartStoreTest, SpillsOldPartAndKeepsFileForEarlierReader) {
   PartPointer reader = MakeTestPart(1);
   ASSERT_OK(AddDurably(reader));
