@@ -7,7 +7,8 @@ import time
 import pytest
 
 from harness.commands import run_waybill
-from harness.operations import get_operation, run_operation, submit_operation
+from harness.known_issues import expect_known_issue, mark_known_issue
+from harness.operations import cancel_operation, get_operation, run_operation, submit_operation
 from harness.s3 import BUCKET, needs_s3, run_s3_server
 from harness.s3_proxy import RequestHandler, run_s3_proxy
 from harness.single_shard import save_merged_part
@@ -90,3 +91,22 @@ def test_delayed_lock_request_of_a_prune_blocks_no_backup(cluster, proxy):
         return operation["state"] == "done"
 
     wait_until(is_backup_done, "the backup", timeout_seconds=30, poll_interval_seconds=2)
+
+
+@mark_known_issue("the job that creates the lock outlives its cancelled task")
+def test_backup_that_is_cancelled_before_its_lock_leaves_none(cluster, proxy):
+    is_held, is_released = threading.Event(), threading.Event()
+
+    def hold_lock_request(request):
+        if request.method == "POST" and "/locks/" in request.path:
+            is_held.set()
+            is_released.wait(TIMEOUT_SECONDS)
+
+    proxy.choose_fault = hold_lock_request
+    operation_id = submit_operation(cluster, "backup", LOCATION)
+    assert is_held.wait(TIMEOUT_SECONDS)
+    cancel_operation(cluster, operation_id)
+    is_released.set()
+    time.sleep(10)
+    with expect_known_issue():
+        assert proxy.server.list_keys("waybill/locks/") == []

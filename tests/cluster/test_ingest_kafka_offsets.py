@@ -2,12 +2,14 @@
 
 import contextlib
 import json
+import time
 
 import pytest
 
 from harness.commands import start_waybill
 from harness.events import make_batch
 from harness.kafka_broker import run_kafka_broker
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.waiting import wait_until
 
 
@@ -84,3 +86,15 @@ def test_record_that_replaces_a_committed_marker_is_stored(api, broker, run_inge
     # Without its digest, the offset of the rewind would hide a second truncation.
     assert 2 in dict(broker.commits)
     assert all(metadata for _, metadata in broker.commits)
+
+
+@mark_known_issue("a commit passes a transaction only from a record that is still in the log")
+def test_aborted_transaction_in_an_emptied_partition_is_committed(broker, run_ingest):
+    broker.append_transaction(encode_records(make_batch(2)))
+    with run_ingest():
+        wait_for_commit(broker, 3)
+        broker.first_offset = 3
+        broker.append_transaction(encode_records(make_batch(1)), is_committed=False)
+        time.sleep(35)  # One check of the idle partitions.
+    with expect_known_issue():
+        assert broker.committed_offset == 5
