@@ -28,7 +28,7 @@ runs neither establish nor exclude a latency cost of its fixes.
 
 In two earlier runs the host took 4,647 and 1,779 core-seconds, and **the cluster was overloaded**: 45,277
 of 60,000 batches failed for good with commit 47fe0ea of release 3, and writes waited up to 25 s with
-release 2 (`journal/one-machine-load.md`). This is the [known issue](../docs/known-issues.md#refusals-and-stalls) of a starved
+release 2 (`journal/one-machine-load.md`). This is the [known issue](../README.md#known-issues) of a starved
 cluster.
 
 For releases 1 and 2, an independent driver sent the load; `steady_load.py` and `peak_write_rate.py`

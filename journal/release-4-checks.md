@@ -33,7 +33,7 @@ No run lost or doubled an event, or gave a wrong answer or count.
 
 ## Findings
 
-- **`recover` reports a possible loss for an old damaged quarantine entry**, if a replica is absent. Mixed seed 5078 showed it, and it is a [known issue](../docs/known-issues.md).
+- **`recover` reports a possible loss for an old damaged quarantine entry**, if a replica is absent. Mixed seed 5078 showed it, and it is a [known issue](../README.md#known-issues).
 - **Limiting TLS handshakes delayed health checks.** Behind a burst of connections, a new one took up to 3.2 to 3.9 s instead of 0.1 to 0.4, in three
   alternating runs. The proxy recipes allow 1 s. The limit was reverted.
 - **The test of limited keys had become weaker.** It repeated any read whose warnings differed, so it would have missed a leak that ends with a merge. It now repeats only

@@ -1,4 +1,4 @@
-"""Open bugs beside absent nodes. See docs/known-issues.md."""
+"""Open bugs beside absent nodes. See README.md."""
 
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.waiting import wait_until

@@ -1,4 +1,4 @@
-"""Known issues of etcd and `recover`. See docs/known-issues.md."""
+"""Known issues of etcd and `recover`. See README.md."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""Open delays of the benchmarks, on smaller clusters. See docs/known-issues.md."""
+"""Open delays of the benchmarks, on smaller clusters. See README.md."""
 
 import concurrent.futures
 import contextlib

@@ -1,4 +1,4 @@
-"""Open bugs in the values of fields and their matching. See docs/known-issues.md."""
+"""Open bugs in the values of fields and their matching. See README.md."""
 
 from harness.known_issues import expect_known_issue, mark_known_issue
 

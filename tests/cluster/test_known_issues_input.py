@@ -1,4 +1,4 @@
-"""Open bugs in the input formats, access control and the write path. See docs/known-issues.md."""
+"""Open bugs in the input formats, access control and the write path. See README.md."""
 
 import contextlib
 import os

@@ -1,4 +1,4 @@
-"""Open bugs under overload and CPU starvation. See docs/known-issues.md."""
+"""Open bugs under overload and CPU starvation. See README.md."""
 
 import concurrent.futures
 

@@ -1,4 +1,4 @@
-"""Open bugs of an upgrade from release 3. See docs/known-issues.md."""
+"""Open bugs of an upgrade from release 3. See README.md."""
 
 import datetime
 import itertools

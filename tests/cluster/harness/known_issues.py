@@ -1,4 +1,4 @@
-"""Expected failures: the tests of docs/known-issues.md."""
+"""Expected failures: the tests of the known issues in README.md."""
 
 import contextlib
 

@@ -449,7 +449,7 @@ TEST(SlowRelaySplitTest, CostsHalfASecondAndNoCount) {
   }
 }
 
-// An expected failure: see docs/known-issues.md. About one seed in twelve exceeds the bound, and
+// An expected failure: see README.md. About one seed in twelve exceeds the bound, and
 // any change of timing selects other ones. The counts must be exact with each.
 TEST(SlowRelaySplitTest, KnownIssueSaturatedLinkCostsOverHalfASecond) {
   const auto measure_wait = [](int seed) {

@@ -75,7 +75,7 @@ INSTANTIATE_TEST_SUITE_P(Kinds, SlowNodeTest,
                                               kRoleNames[std::get<1>(info.param)]);
                          });
 
-// An expected failure: see docs/known-issues.md. The link's queue grows until the role has moved.
+// An expected failure: see README.md. The link's queue grows until the role has moved.
 TEST(SlowWriterTest, KnownIssueSaturatedLinkCostsOverHalfASecond) {
   Duration longest_wait{};
   for (uint64_t seed = 1; seed <= 20 && longest_wait <= 500ms; ++seed) {
