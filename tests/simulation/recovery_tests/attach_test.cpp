@@ -174,6 +174,7 @@ class AttachTest : public OperationFixture {
       while (!attaches_.contains(id) && clock.GetTime() < deadline) co_await SleepFor(clock, 1ms);
       if (!attaches_.contains(id) || !attaches_[id].is_beside_merge) continue;
       const std::string rows = absl::StrJoin(backup_rows_[attaches_[id].day - GetFirstDay()], "");
+      ++lacking_resend_count_;
       co_await SimulatedCluster::CallNode<WriteResult>(
           writer, [rows](NodeProgram& program) { return program.WriteRows(rows); });
     }
@@ -243,6 +244,7 @@ class AttachTest : public OperationFixture {
   };
 
   std::map<std::string, Attach> attaches_;  // By part id.
+  int lacking_resend_count_ = 0;
   SimulatedDisk& shared_disk_ = world_.AddProcess("file server").GetDisk();
   std::array<std::vector<std::string>, kDayCount> backup_rows_;
   std::set<int64_t> attached_days_;
@@ -282,6 +284,10 @@ TEST_P(AttachTest, StoresEachEventOnceDespiteCrashesAndASplit) {
 
 // Most records have a merge.
 class AttachBesideMergesTest : public AttachTest {
+ public:
+  // A seed has about four resends of a lacking part, but may have none.
+  static void TearDownTestSuite() { EXPECT_GT(std::exchange(total_resend_count_, 0), 0); }
+
  protected:
   AttachBesideMergesTest()
       : AttachTest([](Scenario& scenario) {
@@ -292,11 +298,14 @@ class AttachBesideMergesTest : public AttachTest {
           scenario.node.replica.merge.insert_merge_delay = 100ms;
           scenario.node.replica.merge.fan_in = 2;
         }) {}
+
+  static inline int total_resend_count_ = 0;
 };
 
 TEST_P(AttachBesideMergesTest, WriterWaitsForAnAttachedPartThatItLacks) {
   resends_.Spawn(ResendRowsThatTheWriterLacks());
   RunRestore();
+  total_resend_count_ += lacking_resend_count_;
 }
 
 class SlowCommitAttachTest : public AttachTest {
@@ -380,7 +389,7 @@ TEST_P(PlantedDuplicatesTest, RestartedReplicaRemovesTheSecondCopies) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AttachTest, testing::Range<uint64_t>(1, 9));
-INSTANTIATE_TEST_SUITE_P(Seeds, AttachBesideMergesTest, testing::Range<uint64_t>(1, 7));
+INSTANTIATE_TEST_SUITE_P(Seeds, AttachBesideMergesTest, testing::Range<uint64_t>(1, 33));
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowCommitAttachTest, testing::Range<uint64_t>(1, 5));
 INSTANTIATE_TEST_SUITE_P(Seeds, UnmergedAttachTest, testing::Range<uint64_t>(1, 5));
 INSTANTIATE_TEST_SUITE_P(Seeds, ResumedAttachTest, testing::Range<uint64_t>(1, 7));
