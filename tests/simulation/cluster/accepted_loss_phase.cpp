@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "manifest/accepted_loss.h"
 #include "part/erasure_set.h"
 #include "simulation/cluster/phases.h"
 #include "storage/layout.h"
@@ -70,6 +71,22 @@ class LossClient {
     }
   }
 
+  // Repeats the request until it is refused for the cluster version. Returns whether it was.
+  bool WaitForRefusal(PartId id) {
+    const std::string expected_text = fmt::format(
+        "{} needs cluster version {}", kAcceptLossFeature.name, kAcceptLossFeature.first_version);
+    const Duration deadline = run_.world.GetElapsedTime() + kRecoveryTimeout;
+    for (; !run_.HasFailed(); run_.RunFor(kPollInterval)) {
+      const bool is_accepted = !SendRequest(id, DrawJobId()).is_null();
+      if (last_body_.find(expected_text) != std::string::npos) return true;
+      if (is_accepted || run_.world.GetElapsedTime() >= deadline) {
+        run_.verdict.ReportLivenessViolation("accepted loss", "no refusal before the finalize: {}",
+                                             last_body_);
+      }
+    }
+    return false;
+  }
+
   uint64_t DrawJobId() { return run_.random.DrawBits() | 1; }
 
  private:
@@ -112,7 +129,7 @@ void CheckLossIsRefused(SimulationRun& run, const ShardModel& shard, const Commi
   run.WaitUntilReady();
   if (gateway.runs_previous_release) return;
   LossClient client(run, gateway, shard.id);
-  client.SendRequest(id, client.DrawJobId());
+  if (client.WaitForRefusal(id)) run.world.IncrementCounter("recovery.loss_refused");
   if (shard.live_parts.contains(id)) return;
   run.verdict.ReportSafetyViolation("accepted loss", "part {} was removed before the finalize", id);
 }

@@ -41,6 +41,7 @@ struct ModelEvent {
   RowStamp stored_stamp;  // In its last committed part.
   RowStamp stamp;         // What a read sees: stored_stamp, lowered by reorder_versions.
   std::set<int64_t> reorder_versions;  // Of the committed kReorder rows that name it.
+  LogIndex last_reorder_index = 0;     // Of the record that committed the last of them.
   // Every order version with which it has committed. A reorder may lower it to one of them.
   std::set<uint64_t> order_versions;
   // Its order version in each insert part. ManifestChecker::LoadAttempts fills it.

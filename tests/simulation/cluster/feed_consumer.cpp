@@ -17,14 +17,15 @@ Task<PageResult> ReadOnNode(Router& router, FeedCursor cursor, uint32_t limit, b
   co_return PageResult{std::move(page), std::move(cursor)};
 }
 
-// Whether cursor lies within the changes of a shipment for which a reorder row has committed.
+// Whether cursor lies within the changes of a shipment for which a reorder row has committed since
+// the cursor's last page was read.
 bool IsWithinReorderedShipment(const FeedCursor& cursor, EventModel& model) {
   return std::ranges::any_of(model.GetEvents(), [&](const ModelEvent& event) {
-    return !event.reorder_versions.empty() &&
-           std::ranges::any_of(cursor.positions, [&](const proto::FeedPosition& position) {
-             return position.window().has_after() &&
-                    position.window().next_hash() == event.GetRow().GetHash();
-           });
+    return std::ranges::any_of(cursor.positions, [&](const proto::FeedPosition& position) {
+      const proto::FeedWindow& window = position.window();
+      return window.has_after() && window.next_hash() == event.GetRow().GetHash() &&
+             event.last_reorder_index > window.after().manifest_version();
+    });
   });
 }
 

@@ -316,7 +316,17 @@ void ManifestChecker::LoadAttempts() {
 }
 
 bool ManifestChecker::IsKeptCommitVersion(ModelEvent& event, RowStamp stamp, PartId id) {
-  if ((!IsRecovering() && !is_salvaging_) || IsErasureRow(event.GetRow())) return false;
+  const RowView row = event.GetRow();
+  const auto is_restoring = [this](const ReplicaModel& replica) {
+    return restoring_replica_ids_.contains(replica.id);
+  };
+  const auto is_pending = [&](const PartInfo& part) {
+    return part.hash_range.Contains(row.GetHash()) && part.time_range.Contains(row.GetTime());
+  };
+  const bool may_reinsert =
+      is_log_lost_ || std::ranges::any_of(GetShardForHash(row.GetHash()).replicas, is_restoring) ||
+      (is_salvaging_ && is_pending(parts_.at(withheld_part_).entry.part));
+  if (!may_reinsert || IsErasureRow(row)) return false;
   const auto is_earlier_insert = [&](const auto& insert) {
     return insert.first == stamp.commit_version && insert.second != id;
   };
@@ -348,9 +358,10 @@ void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, Mod
     const bool is_kept = IsKeptCommitVersion(event, stamp, entry.part.id);
     event.has_new_commit_version |= !event.part_ids.empty() && !is_kept;
     const auto is_new_version = [&] {
-      return std::ranges::all_of(
-          model_.ListLaterCommits(event.GetRow().GetShipmentId(), stamp.commit_version),
-          is_in_part);
+      return GetEpoch(stamp.commit_version) >= GetEpoch(entry.part.id.incarnation) &&
+             std::ranges::all_of(
+                 model_.ListLaterCommits(event.GetRow().GetShipmentId(), stamp.commit_version),
+                 is_in_part);
     };
     is_valid = is_in_order && !IsClockOrder(stamp.commit_version) && is_below_later_rows &&
                (is_kept || is_new_version()) && !ReplacesAcknowledgedStamp(event, stamp);
@@ -399,6 +410,7 @@ void ManifestChecker::ApplyReorder(const Erasure& reorder) {
                                           reorder.shipment_id, version);
   }
   event->reorder_versions.insert(version);
+  event->last_reorder_index = log_index_;
   model_.SetStamp(*event, event->stored_stamp);
 }
 
