@@ -78,6 +78,17 @@ def stop_command(command, expected_exit_code=0):
     return json.loads(command.read_stdout())
 
 
+def test_unterminated_line_of_a_closed_file_precedes_the_next_file(api, log):
+    shipment_id = make_shipment_id()
+    events = [make_event(shipment_id, 0, status=str(index)) for index in range(3)]
+    log.append_text(encode_ndjson(events[:2]).rstrip("\n"))
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, events[:1])
+        log.rotate_file("rename")
+        log.append_text(encode_ndjson(events[2:]))
+        wait_for_timeline(api, command, events)
+
+
 @pytest.mark.parametrize("format_name", ["ndjson", "csv"])
 def test_restart_continues_after_the_last_whole_line(api, log, format_name):
     events = [event | {"city": "Bonn"} for event in make_timeline(4)]

@@ -79,6 +79,41 @@ def test_log_that_is_written_and_deleted_during_a_stop_is_a_gap(api, tmp_path):
         assert "gap" in command.read_stderr()
 
 
+@mark_known_issue("the deleted file had the start of the row, and has left no trace")
+def test_rest_of_a_row_of_a_log_that_is_deleted_during_a_stop_is_not_stored(api, tmp_path):
+    log, cut_id = Log(tmp_path, api.url), make_shipment_id()
+    events = [make_event(make_shipment_id()), make_event(cut_id), make_event(make_shipment_id())]
+    header, *rows = encode_events(events, "csv").splitlines(keepends=True)
+    log.append_text(header + rows[0])
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, events[:1])
+        stop_command(command)
+    for text, date in (rows[1][:1], 20260305), (rows[1][1:] + rows[2], 20260306):
+        log.rotate_file("rename", date)
+        log.append_text(text)
+    log.get_rotated_path(20260306).unlink()
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, events[2:])
+    with expect_known_issue():
+        assert api.get_timeline(cut_id[1:])["events"] == []
+
+
+@mark_known_issue("the writer may yet continue that line, so later files do not wait for it")
+def test_unterminated_line_of_an_open_file_precedes_the_next_file(api, tmp_path):
+    log, shipment_id = Log(tmp_path, api.url), make_shipment_id()
+    events = [make_event(shipment_id, 0, status=str(index)) for index in range(3)]
+    log.append_text(encode_ndjson(events[:2]).rstrip("\n"))
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, events[:1])
+        with log.path.open("a"):
+            log.rotate_file("rename")
+            log.append_text(encode_ndjson(events[2:]))
+            time.sleep(3)
+        wait_until(lambda: len(api.get_timeline(shipment_id)["events"]) == 3, "every event")
+    with expect_known_issue():
+        assert api.get_timeline(shipment_id)["events"] == events
+
+
 def test_numbered_log_of_another_writer_is_not_read(api, tmp_path):
     log, events, [other_event] = Log(tmp_path, api.url), make_timeline(1), make_batch(1)
     with log.follow_file() as command:

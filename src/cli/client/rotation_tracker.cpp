@@ -172,7 +172,10 @@ StatusOr<RotationTracker::Action> RotationTracker::ExamineRotatedFile(const Sele
         file.GetStatus().st_nlink == 0 && tracked.position.prefix.size == file.GetSize() &&
         environment_.GetTime() - tracked.change_time >= kCompletionDelayWithoutLease &&
         !environment_.HasWriter(file.GetDescriptor());
-    return Action::kSkip;
+    // A closed file is complete within kCompletionDelay, and its last line must precede later ties.
+    const bool is_completing = !selection.is_complete && tracked.last_line == LastLine::kCut &&
+                               !environment_.HasWriter(file.GetDescriptor()).value_or(true);
+    return is_completing ? Action::kWait : Action::kSkip;
   }
   // While a file grows, only its head and tail show that it is the same. So it is verified again
   // before it is finished.

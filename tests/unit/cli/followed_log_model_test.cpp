@@ -59,6 +59,11 @@ class FollowRun final : public FollowEnvironment {
  private:
   enum class LeaseMode : uint8_t { kAvailable, kUnavailable, kAlwaysRefused };
 
+  struct SkippedLine {
+    size_t number = 0;  // In its file, from 1.
+    std::string text;
+  };
+
   static bool HasFailed() { return testing::Test::HasFailure(); }
 
   void AdvanceTime(milliseconds duration) {
@@ -168,7 +173,7 @@ class FollowRun final : public FollowEnvironment {
   bool HasEvidence(const RotatedLogModel::Generation& generation) const {
     return !scenario_.has_backups && !MayHideTruncation() &&
            std::ranges::any_of(released_lines_, [&](const auto& line) {
-             return !RotatedLogModel::IsRepeatedLine(line) &&
+             return std::ranges::count(repeated_lines_, line) == 0 &&
                     generation.text.find(line + '\n') != std::string::npos;
            });
   }
@@ -176,54 +181,104 @@ class FollowRun final : public FollowEnvironment {
   void CheckLines() {
     const std::vector<std::string>& lines = log_.GetLines();
     std::set<std::string> written_lines(lines.begin(), lines.end());
+    written_lines.insert(repeated_lines_.begin(), repeated_lines_.end());
+    std::multiset<size_t> gap_line_numbers = ListGapLineNumbers();
     bool may_have_gap = has_stops_ && !HasKnownNames();
     bool is_previous_unknown = false;
+    bool is_previous_cut = false;
     for (const RotatedLogModel::Generation& generation : log_.GetGenerations()) {
       const bool is_gone = generation.path.empty() || !HasKnownNames();
       // Only an open descriptor keeps a file that is gone.
       const bool may_be_lost = is_gone && (has_stops_ || has_races_ || scenario_.truncates);
-      may_have_gap |= may_be_lost || generation.copied_size < generation.text.size();
+      const bool is_cut = generation.copied_size < generation.text.size();
+      may_have_gap |= may_be_lost || is_cut;
       // An old backup that is replaced during a stop is a missing file too.
       may_have_gap |= scenario_.has_backups && has_stops_;
-      if (is_previous_unknown)
-        written_lines.insert(generation.text.substr(0, generation.text.find('\n')));
+      const std::string first_line = generation.text.substr(0, generation.text.find('\n'));
+      // The server rejects a row with too few cells, or without an id. Any other rest of a row is
+      // stored only after a file that has left no trace: see docs/known-issues.md.
+      const bool lacks_cell =
+          std::ranges::count(first_line, ',') < 2 || first_line.starts_with(',');
+      if (scenario_.is_csv && (((is_previous_cut || is_previous_unknown) && lacks_cell) ||
+                               (is_previous_unknown && gaps_.empty()))) {
+        written_lines.insert(first_line);
+      }
       const bool has_evidence = HasEvidence(generation);
-      if (!generation.text.empty()) is_previous_unknown = may_be_lost && !has_evidence;
-      if (!may_be_lost || (has_evidence && gaps_.empty())) CheckGeneration(generation);
+      if (!generation.text.empty()) {
+        is_previous_unknown = may_be_lost && !has_evidence;
+        is_previous_cut = is_cut;
+      }
+      const std::optional<SkippedLine> skipped = FindSkippedLine(generation);
+      if (!skipped || (may_be_lost && !has_evidence)) continue;
+      // Each lost generation needs its own gap, which starts no later than the loss.
+      const auto gap = gap_line_numbers.upper_bound(skipped->number);
+      ASSERT_TRUE(may_be_lost && gap != gap_line_numbers.begin())
+          << "skipped: line " << skipped->number << " of " << generation.path << ": "
+          << skipped->text.substr(0, 80) << "; gaps: " << testing::PrintToString(gaps_);
+      gap_line_numbers.erase(std::prev(gap));
     }
     for (const auto& [line, index] : stored_lines_) {
-      EXPECT_TRUE(written_lines.contains(line) || RotatedLogModel::IsRepeatedLine(line))
-          << "invented: " << line.substr(0, 80);
+      EXPECT_TRUE(written_lines.contains(line)) << "invented: " << line.substr(0, 80);
     }
+    if (!MayHideTruncation()) CheckOrder();
     if (may_have_gap) return;
     // A hidden truncation gives a checksum of two texts, which no file has after a stop.
     if (!(has_stops_ && MayHideTruncation())) EXPECT_EQ(gaps_, std::vector<std::string>());
     if (scenario_.has_buffer && !scenario_.notices_rotation) return;
-    size_t previous_index = 0;
     for (const std::string& line : lines) {
       ASSERT_TRUE(stored_lines_.contains(line)) << "rejected: " << line.substr(0, 80);
-      if (MayHideTruncation()) continue;
-      ASSERT_GE(stored_lines_.at(line), std::exchange(previous_index, stored_lines_.at(line)))
+    }
+  }
+
+  // The first line of each gap that names one.
+  std::multiset<size_t> ListGapLineNumbers() const {
+    std::multiset<size_t> numbers;
+    for (const std::string& gap : gaps_) {
+      constexpr std::string_view kPrefix = " line ";
+      const size_t offset = gap.find(kPrefix);
+      if (offset != gap.npos) numbers.insert(std::stoul(gap.substr(offset + kPrefix.size())));
+    }
+    return numbers;
+  }
+
+  void CheckOrder() const {
+    // Without evidence that a file is closed, later files pass its last line if that has no line
+    // end: see docs/known-issues.md.
+    std::set<std::string> unterminated_lines;
+    for (const RotatedLogModel::Generation& generation : log_.GetGenerations()) {
+      if (lease_mode_ == LeaseMode::kAvailable) break;
+      const std::string text = generation.text.substr(0, generation.copied_size);
+      unterminated_lines.insert(text.substr(text.rfind('\n') + 1));
+    }
+    size_t previous_index = 0;
+    for (const std::string& line : log_.GetLines()) {
+      const auto stored = stored_lines_.find(line);
+      if (stored == stored_lines_.end() || unterminated_lines.contains(line)) continue;
+      ASSERT_GE(stored->second, std::exchange(previous_index, stored->second))
           << "reordered: " << line.substr(0, 80);
     }
   }
 
-  // Each line is stored. Only the first and a cut last one may be rejected instead.
-  void CheckGeneration(const RotatedLogModel::Generation& generation) {
+  // The first line that is not stored. Only the first and a cut last one may be rejected instead.
+  std::optional<SkippedLine> FindSkippedLine(const RotatedLogModel::Generation& generation) const {
     const std::string text = generation.text.substr(0, generation.copied_size);
-    for (size_t offset = 0; offset < text.size();) {
+    for (size_t offset = 0, number = 1; offset < text.size(); ++number) {
       const size_t end = std::min(text.find('\n', offset), text.size());
       const std::string line = text.substr(offset, end - offset);
       const bool is_last_cut = end == text.size();
+      // The live file had the rest of a line that its copy cuts.
+      const std::string live_line =
+          generation.text.substr(offset, generation.text.find('\n', offset) - offset);
       // Without evidence that the writer has closed the file, its cut line stays unread.
       const bool is_sent =
           line.empty() || line == "," || line == RotatedLogModel::kCsvHeader ||
-          stored_lines_.contains(line) ||
+          stored_lines_.contains(line) || stored_lines_.contains(live_line) ||
           ((offset == 0 || is_last_cut) && rejected_texts_.contains(line)) ||
           (is_last_cut && (lease_mode_ != LeaseMode::kAvailable || scenario_.has_backups));
-      ASSERT_TRUE(is_sent) << "skipped: " << line.substr(0, 80) << " of " << generation.path;
+      if (!is_sent) return SkippedLine{number, line};
       offset = end + 1;
     }
+    return std::nullopt;
   }
 
   void CheckRestartSendsNothing() {
@@ -244,6 +299,7 @@ class FollowRun final : public FollowEnvironment {
   bool has_stops_ = !random_.DrawOneIn(4);
   bool has_races_ = random_.DrawOneIn(2);
   RotatedLogModel log_{scenario_, random_, now_};
+  const std::vector<std::string> repeated_lines_ = log_.ListRepeatedLines();
   bool is_log_active_ = false;
   bool has_outage_ = false;
 

@@ -99,7 +99,15 @@ class RotatedLogModel {
   std::string GetCheckpointPath() const { return root_.GetPath() + "/checkpoint"; }
   const std::vector<Generation>& GetGenerations() const { return generations_; }
   const std::vector<std::string>& GetLines() const { return lines_; }
-  static bool IsRepeatedLine(std::string_view line) { return line.find('R') != line.npos; }
+  // The lines at the start of each file.
+  std::vector<std::string> ListRepeatedLines() const {
+    std::vector<std::string> lines;
+    lines.reserve(scenario_.repeated_line_count);
+    for (size_t index = 0; index < scenario_.repeated_line_count; ++index) {
+      lines.push_back(FormatLine(fmt::format("R{}", index), 4000));
+    }
+    return lines;
+  }
 
   void RunStep() {
     if (!steps_.empty() && !random_.DrawOneIn(3)) return RunQueuedStep();
@@ -141,9 +149,7 @@ class RotatedLogModel {
 
   std::string FormatFileStart() const {
     std::string text = scenario_.is_csv ? std::string(kCsvHeader) + '\n' : "";
-    for (size_t index = 0; index < scenario_.repeated_line_count; ++index) {
-      text += FormatLine(fmt::format("R{}", index), 4000) + '\n';
-    }
+    for (const std::string& line : ListRepeatedLines()) text += line + '\n';
     return text;
   }
 
@@ -279,13 +285,17 @@ class RotatedLogModel {
       WriteFile(new_path, bytes.substr(0, random_.DrawBelow(bytes.size() + 1)), now_);
     });
     steps_.emplace_back([=, this] {
-      if (scenario_.notices_rotation) FlushBuffer(buffer_.size());
+      // The copy then ends with a whole line, and the truncation loses a part of a first cell.
+      const bool cuts_first_cell = scenario_.has_buffer && random_.DrawOneIn(3);
+      if (scenario_.notices_rotation || cuts_first_cell) FlushBuffer(buffer_.size());
       const FileDescriptor copy = OpenFileDescriptor(new_path, O_WRONLY).value();
       WAYBILL_CHECK(WriteFileRange(copy, new_path, 0, ReadWholeFile(path_).value()).ok());
       SetTime(copy, now_);
       generations_.back().copied_size = generations_.back().text.size();
-      // Nothing can show the rest of a line whose start is lost here.
-      is_writer_blocked_ = scenario_.has_buffer || !random_.DrawOneIn(4);
+      is_writer_blocked_ = !random_.DrawOneIn(4);
+      if (!cuts_first_cell) return;
+      AddLine();
+      FlushBuffer(1 + random_.DrawBelow(6));
     });
     steps_.emplace_back([=, this] {
       is_writer_blocked_ = false;
