@@ -1,4 +1,4 @@
-"""Histories that leave the same files as one with the opposite result. See docs/known-issues.md."""
+"""Histories that leave the same files as one with the opposite result. See README.md."""
 
 import shutil
 import time

@@ -196,7 +196,7 @@ class FollowRun final : public FollowEnvironment {
       may_have_gap |= scenario_.has_backups && has_stops_;
       const std::string first_line = generation.text.substr(0, generation.text.find('\n'));
       // The server rejects a row with too few cells, or without an id. Any other rest of a row is
-      // stored only after a file that has left no trace: see docs/known-issues.md.
+      // stored only after a file that has left no trace: see the known issues in README.md.
       const bool lacks_cell =
           std::ranges::count(first_line, ',') < 2 || first_line.starts_with(',');
       if (scenario_.is_csv && (((is_previous_cut || is_previous_unknown) && lacks_cell) ||
@@ -243,7 +243,7 @@ class FollowRun final : public FollowEnvironment {
 
   void CheckOrder() const {
     // Without evidence that a file is closed, later files pass its last line if that has no line
-    // end: see docs/known-issues.md.
+    // end: see the known issues in README.md.
     std::set<std::string> unterminated_lines;
     for (const RotatedLogModel::Generation& generation : log_.GetGenerations()) {
       if (lease_mode_ == LeaseMode::kAvailable) break;
