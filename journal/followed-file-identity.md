@@ -52,7 +52,7 @@ The model permits a false gap and reordering in one case: `copytruncate` of a fi
 | Reject every such row | It loses a valid event at each rotation. |
 | Reject it if its first cell is shorter than an earlier one, and none had its shape | The shape is the size, and whether the first byte is a digit. It stored `23` of `123` beside `45`. |
 | The same, or if a longer one had its first byte at a later offset | A tester showed that it rejected a valid row at most rotations: quoted ids, times, and `794698123456` beside `1Z999AA10123456784`. |
-| **The same, if a suffix also had its shape, and it is no date** | Chosen. A closing quote does not count. It stores no rest of a cell that has the form of an earlier one. Ids of one width, and ids such as `S45` and `S123`, cost nothing. With `45` and `123`, a valid `45` is rejected and saved. |
+| **The same, if a suffix also had its shape, and it is no date** | Chosen. A closing quote does not count. It still stores `2026-03-01-0042` of `RET-2026-03-01-0042`, and a rest that has a digit where the earlier cells had a letter. Ids of one width, and ids such as `S45` and `S123`, cost nothing. With `45` and `123`, a valid `45` is rejected and saved. |
 
 The shapes are six words in the position. I first sampled 64 lines of each batch, and a
 tester showed both errors: a backlog's later shapes were missed, and a line within a quoted cell counted as a row.
@@ -82,6 +82,7 @@ I first held this undecidable too: the file may be a rotation that a process of 
 |---|---|
 | Read it only if it appears together with a rotation of the live file | logrotate rotates both logs together. |
 | Remember the name as another log's | A wrong guess would skip later rotations. |
-| **Read such names once this log has had one** | Chosen. The evidence is the inode or the first record of a file that was live, or a compressed file with such a name. |
+| Read such names once this log has had one | Built, and reverted. The evidence was the inode or the first record of a file that was live, or a compressed file with such a name. A log that was empty or absent has none, and a tester showed its own rotations skipped with exit code 0. |
+| **Read them** | Chosen. It stores real events, which are duplicates if their own command has the same flags. |
 
-The checkpoint keeps the result, and later evidence overrides it. If the known file is missing when such files first appear, they are read, because it may have been rotated among them.
+The reverted code is the commit "Read numbered files only once the followed log has had such a name". Making every withheld file a gap is untried.

@@ -78,6 +78,19 @@ def stop_command(command, expected_exit_code=0):
     return json.loads(command.read_stdout())
 
 
+def test_first_numbered_rotation_of_an_empty_file_is_read(api, log):
+    events = make_timeline(3)
+    log.append_text("")
+    with log.follow_file() as command:
+        stop_command(command)
+    log.append_text(encode_ndjson(events))
+    shutil.copy(log.path, log.path.with_name("scans.1.log"))
+    os.truncate(log.path, 0)
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, events)
+        stop_command(command)
+
+
 def test_unterminated_line_of_a_closed_file_precedes_the_next_file(api, log):
     shipment_id = make_shipment_id()
     events = [make_event(shipment_id, 0, status=str(index)) for index in range(3)]

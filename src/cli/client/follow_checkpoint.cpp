@@ -148,7 +148,6 @@ StatusOr<FollowCheckpoint> ReadFollowCheckpoint(const std::string& path) {
       }
       for (const Json& entry : document.at("files")) checkpoint.files.push_back(ParseFile(entry));
       checkpoint.last_position = ParsePosition(document.at("last_position"));
-      checkpoint.numbered_files = document.value("numbered_files", NumberedFiles::kUnknown);
       return checkpoint;
     }
     cause = fmt::format("its version is {}, not {}", document.at("version").dump(), kFormatVersion);
@@ -165,7 +164,6 @@ Status WriteFollowCheckpoint(const std::string& path, const FollowCheckpoint& ch
   Json document = {{"version", kFormatVersion},
                    {"file", checkpoint.file_name},
                    {"files", Json::array()},
-                   {"numbered_files", checkpoint.numbered_files},
                    {"last_position", FormatPosition(checkpoint.last_position)}};
   for (const FollowedFile& file : checkpoint.files) document["files"].push_back(FormatFile(file));
   FormatOldPositions(checkpoint, document);

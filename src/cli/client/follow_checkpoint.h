@@ -57,14 +57,10 @@ struct FollowedFile {
   uint64_t stamp = 0;  // Of a finished file, which is not read again while it has this stamp.
 };
 
-// What the files with a name such as scans.2.log have proved to be.
-enum class NumberedFiles : uint8_t { kUnknown, kRotations, kOtherLogs };
-
 struct FollowCheckpoint {
   std::string file_name;  // Without its directory, which may be mounted elsewhere next time.
   std::vector<FollowedFile> files;
-  FollowPosition last_position;  // Its format and header apply to a new file that has none.
-  NumberedFiles numbered_files = NumberedFiles::kUnknown;
+  FollowPosition last_position;      // Its format and header apply to a new file that has none.
   bool is_from_old_release = false;  // 4.0 has written it.
 
   bool operator==(const FollowCheckpoint&) const = default;

@@ -97,7 +97,6 @@ StatusOr<std::vector<std::string>> LogDirectory::RestoreFiles(const FollowCheckp
   for (const FollowedFile& file : checkpoint.files) {
     files_.push_back(std::make_shared<TrackedFile>(TrackedFile{file}));
   }
-  numbered_files_ = checkpoint.numbered_files;
   std::vector<std::string> gaps;
   if (checkpoint.is_from_old_release) {
     RETURN_IF_ERROR(RestoreCompressedFiles());
@@ -331,14 +330,9 @@ Status LogDirectory::OpenRotatedFiles(const std::vector<ListedFile>& listing) {
   const auto old_versions = std::exchange(finished_versions_, {});
   const auto old_outputs = std::exchange(compressor_outputs_, {});
   present_stamps_.clear();
-  std::vector<std::pair<LogFile, std::string>> withheld_files;
-  for (const auto& [path, status, has_suffix_name, has_inner_number] : listing) {
-    // No writer's live log is compressed.
-    if (has_inner_number && RemoveCompressionExtension(path) != path)
-      numbered_files_ = NumberedFiles::kRotations;
+  for (const auto& [path, status, has_suffix_name] : listing) {
     if (const SharedTrackedFile tracked = FindOpenFile(status)) {
       if (tracked != live_file_) tracked->path = path;
-      if (has_inner_number) numbered_files_ = NumberedFiles::kRotations;
       continue;
     }
     const LogFileVersion version = GetLogFileVersion(status);
@@ -363,61 +357,11 @@ Status LogDirectory::OpenRotatedFiles(const std::vector<ListedFile>& listing) {
     if (finished_stamps.contains(stamp)) {
       finished_versions_[GetLogFileVersion(file->GetStatus())] = stamp;
       present_stamps_.insert(stamp);
-    } else if (has_inner_number && numbered_files_ != NumberedFiles::kRotations) {
-      withheld_files.emplace_back(*std::move(file), path);
     } else {
       RETURN_IF_ERROR(AddRotatedFile(*std::move(file), path));
     }
   }
-  if (std::ranges::any_of(withheld_files,
-                          [&](const auto& entry) { return IsFromLiveFile(entry.first); })) {
-    numbered_files_ = NumberedFiles::kRotations;
-  }
-  withheld_paths_.clear();
-  for (auto& [file, path] : withheld_files) {
-    if (numbered_files_ == NumberedFiles::kRotations) {
-      RETURN_IF_ERROR(AddRotatedFile(std::move(file), std::move(path)));
-    } else if (HasRecord(file.GetHead())) {
-      withheld_paths_.push_back(std::move(path));
-    }
-  }
   return OkStatus();
-}
-
-bool LogDirectory::IsFromLiveFile(const LogFile& file) const {
-  const LogFileId id = file.ReadId();
-  const std::string& head = file.GetHead();
-  return std::ranges::any_of(files_, [&](const SharedTrackedFile& tracked) {
-    if (!tracked->was_live) return false;
-    if (tracked->IsMissing() && tracked->id == id) return true;
-    // A copy may be unfinished.
-    return tracked->has_record && HasRecord(head) &&
-           ((tracked->seen_text.size > 0 && tracked->seen_text.MatchesHead(head)) ||
-            tracked->head.starts_with(head));
-  });
-}
-
-bool LogDirectory::AcceptWithheldFiles() {
-  if (withheld_paths_.empty() || numbered_files_ != NumberedFiles::kUnknown) return false;
-  numbered_files_ = NumberedFiles::kRotations;
-  return true;
-}
-
-std::optional<std::string> LogDirectory::ReportWithheldFiles() {
-  std::optional<std::string> gap;
-  for (const std::string& path : withheld_paths_) {
-    if (!reported_paths_.insert(path).second) continue;
-    std::string text = fmt::format(
-        "{} is not read, because no file of {} has had such a name; if it is a rotation, and not "
-        "another log, ingest it",
-        path, path_);
-    if (std::exchange(numbered_files_, NumberedFiles::kOtherLogs) == NumberedFiles::kUnknown) {
-      gap = std::move(text);
-    } else {
-      PrintDiagnostic(EscapeText(text));
-    }
-  }
-  return gap;
 }
 
 SharedTrackedFile LogDirectory::FindOpenFile(const struct stat& status) const {

@@ -70,13 +70,6 @@ class LogDirectory {
   StatusOr<bool> ScanFiles();
   bool HasNewLiveFile() const;
 
-  // A scan withholds the files with an inner number until one of them proves to be a rotation. Call
-  // this if a file is missing, which may be among them. Returns whether the next scan opens them.
-  bool AcceptWithheldFiles();
-  // Call this if none is missing. Names each withheld file once, and returns a gap for the first.
-  std::optional<std::string> ReportWithheldFiles();
-
-  NumberedFiles GetNumberedFiles() const { return numbered_files_; }
   const std::string& GetPath() const { return path_; }
   std::vector<SharedTrackedFile>& GetFiles() { return files_; }
   const std::vector<SharedTrackedFile>& GetFiles() const { return files_; }
@@ -98,8 +91,6 @@ class LogDirectory {
   Status UpdateOpenFiles();
   Status OpenLiveFile();
   Status OpenRotatedFiles(const std::vector<ListedFile>& listing);
-  // Whether file has been the live file, or starts with a record that one has had.
-  bool IsFromLiveFile(const LogFile& file) const;
   SharedTrackedFile FindOpenFile(const struct stat& status) const;
   Status RestoreCompressedFiles();
   Status SkipFilesUnknownToOldRelease();
@@ -111,9 +102,6 @@ class LogDirectory {
   SharedTrackedFile live_file_;
   std::map<LogFileVersion, uint64_t> finished_versions_;  // Their stamps.
   std::set<uint64_t> present_stamps_;
-  NumberedFiles numbered_files_ = NumberedFiles::kUnknown;
-  std::vector<std::string> withheld_paths_;  // Of the last scan, without the files with no record.
-  std::set<std::string> reported_paths_;
   // The compressed files whose input still exists, and when a scan has first seen that version.
   std::map<LogFileVersion, FollowEnvironment::Time> compressor_outputs_;
 };

@@ -15,8 +15,6 @@ namespace {
 
 using std::filesystem::path;
 
-constexpr size_t kMinDateSize = sizeof "-YYMMDD" - 1;
-
 // Returns the name, and the target of each symbolic link from there, also of a dangling one.
 std::vector<path> ListLinkTargets(const path& name) {
   constexpr size_t kMaxLinkCount = 40;  // As in Linux.
@@ -49,6 +47,7 @@ std::optional<std::string> FindRotationTag(const std::string& name, const path& 
 
 // Of two numbers the greater is older, and of two dates the smaller.
 bool IsOlderTag(const std::string& tag, const std::string& other_tag) {
+  constexpr size_t kMinDateSize = sizeof "-YYMMDD" - 1;
   const bool is_date = tag.size() >= kMinDateSize;
   if (is_date != (other_tag.size() >= kMinDateSize)) return is_date;
   if (is_date) return tag < other_tag;
@@ -72,8 +71,6 @@ StatusOr<std::vector<ListedFile>> ListFiles(const path& followed_path, bool list
       if (lists_other_names ? std::ranges::any_of(names, is_rotation_of) : !tag) continue;
       ListedFile file{directory / entry->d_name};
       file.has_suffix_name = file.path.starts_with(followed_path.string());
-      file.has_inner_number = tag && tag->size() < kMinDateSize &&
-                              !std::string_view(entry->d_name).starts_with(live_name.string());
       if (stat(file.path.c_str(), &file.status) != 0 || !S_ISREG(file.status.st_mode)) continue;
       tagged_files.emplace_back(tag.value_or(""), std::move(file));
     }

@@ -56,8 +56,7 @@ Status RotationTracker::Resume(const FollowCheckpoint& checkpoint) {
 
 FollowCheckpoint RotationTracker::MakeCheckpoint() const {
   FollowCheckpoint checkpoint{.file_name = std::filesystem::path(directory_.GetPath()).filename(),
-                              .last_position = last_position_,
-                              .numbered_files = directory_.GetNumberedFiles()};
+                              .last_position = last_position_};
   for (const SharedTrackedFile& file : directory_.GetFiles()) {
     checkpoint.files.push_back(static_cast<const FollowedFile&>(*file));
   }
@@ -84,9 +83,6 @@ StatusOr<std::optional<RotationTracker::Selection>> RotationTracker::SelectFile(
   if (!is_accounted) {
     wait_cause_ = directory_.GetPath() + ": a rotated file is being compressed";
     return std::nullopt;
-  }
-  if (live) {
-    if (auto gap = directory_.ReportWithheldFiles()) gaps_.push_back(*std::move(gap));
   }
   for (const SharedTrackedFile& tracked : ListOpenRotatedFiles()) {
     const bool is_complete = IsComplete(*tracked);
@@ -319,8 +315,6 @@ StatusOr<bool> RotationTracker::AccountForMissingFiles() {
       missing->seen_text = {};
     } else if (has_compressor) {
       is_accounted = false;
-    } else if (directory_.AcceptWithheldFiles()) {
-      return false;
     } else if (live) {  // Otherwise the file system may not be mounted yet.
       ReportGap(*missing);
     }

@@ -212,24 +212,6 @@ TEST_F(FollowedLogTest, OldCheckpointSkipsOnlyTheOlderFilesWithANewName) {
   EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":0}", "{\"a\":3}", HasSubstr("no rotated copy")));
 }
 
-TEST_F(FollowedLogTest, NumberedFileIsReadOnlyIfTheLogHasHadSuchAName) {
-  const std::string numbered_path = directory_.GetPath() + "/scans.2.log";
-  AppendText(path_, "{\"a\":1}\n");
-  AppendText(numbered_path, "{\"b\":1}\n");
-  EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":1}"));
-  AppendText(numbered_path, "{\"b\":2}\n");
-  EXPECT_THAT(FollowLog(), ElementsAre(HasSubstr("scans.2.log is not read")));
-  for (const std::string& path : {path_, numbered_path}) std::filesystem::rename(path, path + ".1");
-  AppendText(path_, "{\"a\":2}\n");
-  AppendText(numbered_path, "{\"b\":3}\n");
-  EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":2}"));
-
-  AppendText(path_, "{\"a\":3}\n");
-  std::filesystem::copy_file(path_, directory_.GetPath() + "/scans.1.log");
-  std::filesystem::resize_file(path_, 0);
-  EXPECT_THAT(FollowLog(), testing::UnorderedElementsAre("{\"b\":3}", "{\"a\":3}"));
-}
-
 TEST_F(FollowedLogTest, NewFileMayBeUnreadableAtFirst) {
   const auto stream = OpenFollowedLog(path_, "", {}, 1000, *this).value();
   AppendText(path_, "{}\n");
