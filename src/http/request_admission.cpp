@@ -1,6 +1,7 @@
 #include "http/request_admission.h"
 
 #include "common/hash.h"
+#include "common/knob.h"
 
 namespace waybill {
 namespace {
@@ -17,12 +18,39 @@ Task<> HoldTicket(Clock& clock, AdmissionQueue::Ticket /*ticket*/, Duration dura
 
 }  // namespace
 
+size_t RequestAdmission::GetWaitingBound() const {
+  return size_t(KNOB(WAIT_RATIO, 2)) * write_limit.GetByteCount();
+}
+
+Duration RequestAdmission::GetLookupPause() const {
+  const TimePoint now = clock.GetTime();
+  Duration latency = now < write_time + 2s ? write_latency : 0s;
+  if (KNOB(IN_FLIGHT, 1) && !write_start_times.empty()) {
+    latency = std::max(latency, now - *write_start_times.begin());
+  }
+  const double ms = std::min<double>({KNOB(GAIN, 0) * (double(latency / 1.0ms) - KNOB(SETPOINT, 150)),
+                              KNOB(CPU_GAIN, 50) * (double(clock.GetRunQueueDelay() / 1.0ms) - KNOB(CPU_FLOOR, 1)),
+                              KNOB(MAX_PAUSE, 250)});
+  return int64_t(ms * 1000) * 1us;
+}
+
+void ConnectionAdmission::RecordBodyEnd() {
+  body_end_time_ = clock_.GetTime();
+  if (cost_ > 0) shared_.write_start_times.insert(*body_end_time_);
+}
+
+void ConnectionAdmission::EndWrite() {
+  if (cost_ == 0 || !body_end_time_) return;
+  shared_.write_start_times.erase(shared_.write_start_times.find(*body_end_time_));
+}
+
 ConnectionAdmission::ConnectionAdmission(RequestAdmission& shared, std::string_view peer_host)
     : shared_(shared), host_digest_(ComputeChecksum(peer_host)) {}
 
 // If the client has left, the latency is a lower bound, and the shards may still work on its batch.
 ConnectionAdmission::~ConnectionAdmission() {
   clock_.CancelTimer(outlier_timer_);
+  EndWrite();
   const Duration latency = clock_.GetTime() - body_end_time_.value_or(clock_.GetTime());
   if (cost_ == 0 || latency <= shared_.write_limit.GetTargetLatency()) return;
   shared_.write_limit.RecordBatch(latency, cost_, clock_.GetWallTimeUs(), shared_.writes);
@@ -56,7 +84,10 @@ void ConnectionAdmission::RecordResponse(const ServerResponse& response) {
   const TimePoint now = clock_.GetTime();
   // A failure says nothing about the load.
   const auto end_time = response.status_code == 200 ? now : response.confirmation_time;
+  EndWrite();
   if (cost_ > 0 && body_end_time_ && end_time) {
+    shared_.write_latency += int64_t((*end_time - *body_end_time_ - shared_.write_latency).count() * KNOB(ALPHA, 1)) * 1ns;
+    shared_.write_time = now;
     shared_.write_limit.RecordBatch(*end_time - *body_end_time_, cost_, clock_.GetWallTimeUs(),
                                     shared_.writes);
   }
@@ -73,7 +104,7 @@ void ConnectionAdmission::RecordResponse(const ServerResponse& response) {
 Task<Duration> ConnectionAdmission::DelayRefusal() {
   const TimePoint now = clock_.GetTime();
   TimePoint& retry_time = shared_.retry_times[cost_ > 0];
-  retry_time += shared_.write_limit.EstimateServiceTime(10 * kRequestCost);
+  retry_time += std::max(shared_.write_limit.EstimateServiceTime(10 * kRequestCost), cost_ > 0 ? 0s : int64_t(KNOB(SPACING, 0)) * shared_.GetLookupPause());
   retry_time = std::clamp(retry_time, now, now + kMaxRetryDelay + kMaxDelay);
   const Duration retry_delay = std::min(retry_time - now, kMaxRetryDelay);
   co_await SleepUntil(clock_, std::min(retry_time - retry_delay, start_time_ + kMaxDelay));

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <set>
 
 #include "http/http_message.h"
 #include "http/write_limit.h"
@@ -15,11 +16,17 @@ struct RequestAdmission {
   // A larger batch counts as this, so that it does not block the others while it is parsed.
   static constexpr size_t kMaxBatchCost = kMiB;
 
+  Duration GetLookupPause() const;
+  size_t GetWaitingBound() const;
+
   Clock& clock;
+  Duration write_latency{};
+  TimePoint write_time;
+  std::multiset<TimePoint> write_start_times;
   WriteLimit write_limit;
   AdmissionQueue writes{clock, "the cluster's writers", write_limit.GetByteCount(), kMaxDelay,
-                        2 * write_limit.GetByteCount()};
-  LoopAdmission lookups{clock};
+                        GetWaitingBound()};
+  LoopAdmission lookups{clock, [this] { return GetLookupPause(); }};
   std::array<TimePoint, 2> retry_times;  // Of the last refused read, and write.
   TaskScope tasks;
 };
@@ -36,7 +43,8 @@ class ConnectionAdmission {
   Task<Status> AdmitLookup(const ServerRequest& request) {
     return shared_.lookups.WaitForStart({.flow_id = ComputeFlowId(request, 0)});
   }
-  void RecordBodyEnd() { body_end_time_ = clock_.GetTime(); }
+  void RecordBodyEnd();
+  void EndWrite();
   void RecordResponse(const ServerResponse& response);
   // Precedes each 429. Returns the delay that it should advise.
   Task<Duration> DelayRefusal();

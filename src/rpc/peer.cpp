@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/knob.h"
 #include "common/log.h"
 #include "rpc/error_codec.h"
 
@@ -27,6 +28,10 @@ constexpr Duration kUnusedAddressTimeout = 60s;
 
 Duration ShareProbeRate(Duration interval, size_t peer_count) {
   return interval * std::max(int64_t(peer_count), kMaxFullRatePeerCount) / kMaxFullRatePeerCount;
+}
+
+Duration GetMinDelay(const PeerContext& context) {
+  return std::max(context.options.probe_delay, int64_t(KNOB(PROBE, 0)) * context.runtime.clock.GetRunQueueDelay());
 }
 
 void CompleteCall(PendingCall& call, Status status) {
@@ -88,7 +93,7 @@ Status Peer::StartCall(PendingCall& call, uint16_t method_id, NodeId node_id,
   if (calls_.empty()) ++context_.awaited_count;
   calls_.push_back(call);
   // The check outlives the call, so that abandoned and expired calls detect a silent peer too.
-  ScheduleFirstProbe(now + context_.options.probe_delay);
+  ScheduleFirstProbe(now + GetMinDelay(context_));
   context_.schedule_timeouts(call.deadline);
   return OkStatus();
 }
@@ -106,7 +111,7 @@ void Peer::Preconnect() {
 void Peer::StartCheck() {
   if (!IsReachable()) return;
   ScheduleFirstProbe(std::max(context_.runtime.clock.GetTime(),
-                              last_activity_time_ + context_.options.probe_delay));
+                              last_activity_time_ + GetMinDelay(context_)));
 }
 
 void Peer::AdoptSuspicion() {
@@ -194,7 +199,7 @@ Status Peer::HandleFrame(const FrameHeader& header, std::string_view payload) {
 // While many peers are slow, the interval doubles from the second probe after a call on. So the
 // probes grow with the calls, and not with their latency.
 Duration Peer::GetProbeDelay(TimePoint now) const {
-  const Duration min_delay = context_.options.probe_delay;
+  const Duration min_delay = GetMinDelay(context_);
   // A process that stalls gets one probe for each stall, which the probe timeout has to measure.
   if (timeout_backoff_.HasRecentLateReply(now)) return min_delay;
   return std::clamp(now - last_call_time_, min_delay,

@@ -53,6 +53,7 @@ class Clock {
 
   // A mean of how late the timers have run in about the last second.
   Duration GetSchedulingDelay() const { return scheduling_delay_; }
+  virtual Duration GetRunQueueDelay() const { return GetSchedulingDelay(); }
   // Whether the process gets much less CPU time than it needs. One pause does not make it so.
   bool IsStarved() const { return scheduling_delay_ > kStarvationDelay; }
   // For a periodic check that no failover waits for. Those of a starved process would otherwise

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "runtime/admission_queue.h"
 
 namespace waybill {
@@ -9,8 +11,8 @@ namespace waybill {
 class LoopAdmission {
  public:
   // After 500 ms a gateway still has time for another replica.
-  explicit LoopAdmission(Clock& clock)
-      : clock_(clock), queue_(clock, "the event loop", /*capacity=*/8, 500ms, 8192) {}
+  explicit LoopAdmission(Clock& clock, std::function<Duration()> get_pause = nullptr)
+      : clock_(clock), get_pause_(std::move(get_pause)), queue_(clock, "the event loop", /*capacity=*/8, 500ms, 8192) {}
   ~LoopAdmission() { clock_.CancelTimer(timer_); }
 
   // Returns whether a lookup may start now.
@@ -25,22 +27,10 @@ class LoopAdmission {
  private:
   // A loop that always has a lookup to start never blocks. After a long iteration it therefore
   // pauses, for the other threads and processes on a commit's path.
-  bool HoldTicket(AdmissionQueue::Ticket ticket) {
-    if (!ticket) return false;
-    tickets_.push_back(std::move(ticket));
-    if (tickets_.size() > 1) return true;
-    const TimePoint start_time = clock_.GetTime();
-    timer_ = clock_.StartTimer(start_time, [this, start_time] {
-      const TimePoint now = clock_.GetTime();
-      const auto pause =
-          std::min<Duration>(2 * (now - start_time - Clock::kStarvationDelay), 100ms);
-      if (pause <= 0s || queue_.GetWaiterCount() == 0) return tickets_.clear();
-      timer_ = clock_.StartTimer(now + pause, [this] { tickets_.clear(); });
-    });
-    return true;
-  }
+  bool HoldTicket(AdmissionQueue::Ticket ticket);
 
   Clock& clock_;
+  const std::function<Duration()> get_pause_;
   AdmissionQueue queue_;
   std::vector<AdmissionQueue::Ticket> tickets_;
   TimerId timer_;

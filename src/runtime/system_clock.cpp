@@ -1,5 +1,9 @@
 #include "runtime/system_clock.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "common/knob.h"
 #include <algorithm>
 #include <ctime>
 #include <random>
@@ -14,6 +18,24 @@ TimePoint SystemClock::GetTime() const {
   timespec time{};
   clock_gettime(CLOCK_BOOTTIME, &time);
   return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
+Duration SystemClock::GetRunQueueDelay() const {
+  static const int descriptor = open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC);
+  static TimePoint time;
+  static Duration mean;
+  static int64_t last_wait, last_count;
+  const TimePoint now = GetWakeUpTime();
+  if (now < time + 50ms) return mean;
+  char text[80] = {};
+  pread(descriptor, text, sizeof text - 1, 0);
+  int64_t run, wait, count;
+  sscanf(text, "%ld %ld %ld", &run, &wait, &count);
+  const Duration sample((wait - last_wait) / std::max<int64_t>(1, count - last_count));
+  const double weight = std::min(1.0, double((now - time) / 1ms) / KNOB(WINDOW, 250));
+  mean += Duration(int64_t(double((sample - mean).count()) * weight));
+  last_wait = wait, last_count = count, time = now;
+  return mean;
 }
 
 int64_t SystemClock::GetWallTimeUs() const {

@@ -25,6 +25,8 @@ class SystemClock final : public Clock {
   // How late each timer that had to wait has run.
   const LatencyHistogram& GetTimerDelays() const { return timer_delays_; }
 
+  Duration GetRunQueueDelay() const override;
+
  private:
   TimePoint wake_up_time_;
   TimePoint last_run_time_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "common/knob.h"
+
 namespace waybill {
 namespace {
 
@@ -61,7 +63,7 @@ Task<StatusOr<proto::RelayWriteResponse>> RelayClient::CallRelay(
 
 Task<> RelayClient::WatchRelay(Recipient relay, Future<CallResult> result) {
   while (true) {
-    const Duration usual_latency = latency_.GetUpperBound(clock_.GetTime());
+    const Duration usual_latency = std::max(latency_.GetUpperBound(clock_.GetTime()), int64_t(KNOB(WATCH, 0)) * clock_.GetRunQueueDelay());
     co_await SleepFor(clock_, std::max(kMinWatchDelay, usual_latency));
     const Duration timeout = std::max(kMinWatchTimeout, usual_latency);
     const auto response =
