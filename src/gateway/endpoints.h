@@ -44,6 +44,8 @@ inline constexpr std::string_view kRetractPath = "/v1/events/retract";
 EndpointResult IngestEvents(EndpointCall& call);
 // The checks of IngestEvents that need no body.
 Status CheckIngestParameters(const EndpointCall& call);
+// Among the first few events of a batch. Absent if body_prefix is compressed, or has too few.
+std::optional<int64_t> FindNewestSampleTime(const EndpointCall& call, std::string_view body_prefix);
 EndpointResult ReadShipmentEvents(EndpointCall& call);
 EndpointResult ReadLatestEvents(EndpointCall& call);
 EndpointResult QueryEvents(EndpointCall& call);

@@ -107,6 +107,7 @@ Gateway::Gateway(Runtime& runtime, Router& router, const SharedTopology& topolog
           runtime, [this](ServerRequest& request) { return HandleRequest(request); }, options,
           std::bind_front(&Gateway::CheckHeader, this)) {
   server_.SetAvoidanceCheck([this] { return !router_.CheckRouting().ok(); });
+  server_.SetBatchAgeEstimator(std::bind_front(&Gateway::EstimateBatchAge, this));
 }
 
 Gateway::~Gateway() = default;
@@ -191,6 +192,16 @@ std::optional<ServerResponse> Gateway::PrepareCall(const RouteMatch& match, Serv
     call->cluster_id = topology_->GetClusterId();
   }
   return std::nullopt;
+}
+
+Duration Gateway::EstimateBatchAge(ServerRequest& request, std::string_view body_prefix) {
+  std::optional<EndpointCall> call;
+  if (PrepareCall(MatchRoute(request), request, call)) return {};
+  const std::optional<int64_t> time_us = FindNewestSampleTime(*call, body_prefix);
+  if (!time_us) return {};
+  // A Duration cannot hold the whole range of event times.
+  const std::chrono::microseconds age(router_.GetClusterClock().GetWallTimeUs() - *time_us);
+  return std::clamp<std::chrono::microseconds>(age, 0s, 24h);
 }
 
 Task<ServerResponse> Gateway::HandleRequest(ServerRequest& request) {

@@ -48,6 +48,7 @@ class Gateway {
   // Makes the checks that need no body. Returns a response, or sets call for the route's handler.
   std::optional<ServerResponse> PrepareCall(const RouteMatch& match, ServerRequest& request,
                                             std::optional<EndpointCall>& call);
+  Duration EstimateBatchAge(ServerRequest& request, std::string_view body_prefix);
   Task<ServerResponse> HandleRequest(ServerRequest& request);
   ServerResponse AnswerProbe(std::string_view path) const;
   Task<> AddMetrics(MetricSet& metrics) const;

@@ -59,6 +59,10 @@ class HttpServer {
     context_.should_be_avoided = std::move(check);
   }
 
+  void SetBatchAgeEstimator(BatchAgeEstimator estimator) {
+    context_.admission.estimate_batch_age = std::move(estimator);
+  }
+
   RequestMetrics& GetMetrics() { return context_.metrics; }
   const HttpServerContext& GetContext() const { return context_; }
   const Budget& GetConnectionBudget() const { return served_connections_; }

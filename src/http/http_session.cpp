@@ -265,7 +265,12 @@ Task<> HttpSession::RunRequestLoop() {
 Task<> HttpSession::AdmitBatch() {
   SetReadingEnabled(false);
   const std::optional<size_t> size = parser_->GetContentLength();
-  admission_error_ = co_await admission_.AdmitWrite(request_, size);
+  const RequestAdmission& shared = context_.admission;
+  const Duration age =
+      size && shared.estimate_batch_age && shared.IsCongested()
+          ? shared.estimate_batch_age(request_, std::string_view(input_).substr(0, *size))
+          : Duration();
+  admission_error_ = co_await admission_.AdmitWrite(request_, size, age);
   if (state_ != State::kAdmitting) co_return;
   if (admission_error_.ok()) {
     parser_->StartBody();

@@ -2,6 +2,7 @@
 
 #include "common/hash.h"
 #include "common/knob.h"
+#include "common/late_events.h"
 
 namespace waybill {
 namespace {
@@ -22,35 +23,13 @@ size_t RequestAdmission::GetWaitingBound() const {
   return size_t(KNOB(WAIT_RATIO, 2)) * write_limit.GetByteCount();
 }
 
-Duration RequestAdmission::GetLookupPause() const {
-  const TimePoint now = clock.GetTime();
-  Duration latency = now < write_time + 2s ? write_latency : 0s;
-  if (KNOB(IN_FLIGHT, 1) && !write_start_times.empty()) {
-    latency = std::max(latency, now - *write_start_times.begin());
-  }
-  const double ms = std::min<double>({KNOB(GAIN, 0) * (double(latency / 1.0ms) - KNOB(SETPOINT, 150)),
-                              KNOB(CPU_GAIN, 50) * (double(clock.GetRunQueueDelay() / 1.0ms) - KNOB(CPU_FLOOR, 1)),
-                              KNOB(MAX_PAUSE, 250)});
-  return int64_t(ms * 1000) * 1us;
-}
-
-void ConnectionAdmission::RecordBodyEnd() {
-  body_end_time_ = clock_.GetTime();
-  if (cost_ > 0) shared_.write_start_times.insert(*body_end_time_);
-}
-
-void ConnectionAdmission::EndWrite() {
-  if (cost_ == 0 || !body_end_time_) return;
-  shared_.write_start_times.erase(shared_.write_start_times.find(*body_end_time_));
-}
-
 ConnectionAdmission::ConnectionAdmission(RequestAdmission& shared, std::string_view peer_host)
     : shared_(shared), host_digest_(ComputeChecksum(peer_host)) {}
 
 // If the client has left, the latency is a lower bound, and the shards may still work on its batch.
 ConnectionAdmission::~ConnectionAdmission() {
   clock_.CancelTimer(outlier_timer_);
-  EndWrite();
+  EndLiveBatch();
   const Duration latency = clock_.GetTime() - body_end_time_.value_or(clock_.GetTime());
   if (cost_ == 0 || latency <= shared_.write_limit.GetTargetLatency()) return;
   shared_.write_limit.RecordBatch(latency, cost_, clock_.GetWallTimeUs(), shared_.writes);
@@ -69,25 +48,41 @@ uint64_t ConnectionAdmission::ComputeFlowId(const ServerRequest& request, size_t
 }
 
 Task<Status> ConnectionAdmission::AdmitWrite(const ServerRequest& request,
-                                             std::optional<size_t> body_size) {
+                                             std::optional<size_t> body_size, Duration age) {
   const size_t size = body_size.value_or(RequestAdmission::kMaxBatchCost / 4) *
                       (request.content_encoding.empty() ? 1 : kCompressionRatio);
   cost_ = std::min(size + kRequestCost, RequestAdmission::kMaxBatchCost);
-  CO_ASSIGN_OR_RETURN(ticket_,
-                      co_await shared_.writes.Acquire({cost_, ComputeFlowId(request, size)}));
+  const bool is_backfill = age > kMinLateAge;
+  // A refused batch returns older than most of its producer's. As a flow of its own age, it takes
+  // turns with those instead of queueing behind them again.
+  const auto age_seconds = uint64_t(std::clamp<Duration>(age, 0s, 2 * kMinLateAge) / 1s);
+  const AdmissionRequest admission = {
+      cost_, ComputeFlowId(request, size) + 128 * (KNOB(AGE, 1) ? uint64_t(std::bit_width(age_seconds)) : is_backfill),
+      clock_.GetTime() + kMaxDelay};
+  if (is_backfill) CO_RETURN_IF_ERROR(co_await shared_.backfills.WaitForStart({.cost = cost_}));
+  CO_ASSIGN_OR_RETURN(ticket_, co_await shared_.writes.Acquire(admission));
+  // A larger batch takes long by itself.
+  is_live_ = !is_backfill && cost_ < RequestAdmission::kMaxBatchCost;
   outlier_timer_ = clock_.StartTimer(clock_.GetTime() + shared_.write_limit.GetOutlierLatency(),
                                      [this] { ticket_.reset(); });
   co_return OkStatus();
 }
 
+void ConnectionAdmission::RecordBodyEnd() {
+  body_end_time_ = clock_.GetTime();
+  if (is_live_) shared_.priority.StartBatch(*body_end_time_);
+}
+
+void ConnectionAdmission::EndLiveBatch() {
+  if (std::exchange(is_live_, false) && body_end_time_) shared_.priority.EndBatch(*body_end_time_);
+}
+
 void ConnectionAdmission::RecordResponse(const ServerResponse& response) {
+  EndLiveBatch();
   const TimePoint now = clock_.GetTime();
   // A failure says nothing about the load.
   const auto end_time = response.status_code == 200 ? now : response.confirmation_time;
-  EndWrite();
   if (cost_ > 0 && body_end_time_ && end_time) {
-    shared_.write_latency += int64_t((*end_time - *body_end_time_ - shared_.write_latency).count() * KNOB(ALPHA, 1)) * 1ns;
-    shared_.write_time = now;
     shared_.write_limit.RecordBatch(*end_time - *body_end_time_, cost_, clock_.GetWallTimeUs(),
                                     shared_.writes);
   }
@@ -104,7 +99,8 @@ void ConnectionAdmission::RecordResponse(const ServerResponse& response) {
 Task<Duration> ConnectionAdmission::DelayRefusal() {
   const TimePoint now = clock_.GetTime();
   TimePoint& retry_time = shared_.retry_times[cost_ > 0];
-  retry_time += std::max(shared_.write_limit.EstimateServiceTime(10 * kRequestCost), cost_ > 0 ? 0s : int64_t(KNOB(SPACING, 0)) * shared_.GetLookupPause());
+  retry_time += std::max(shared_.write_limit.EstimateServiceTime(10 * kRequestCost),
+                         cost_ > 0 ? Duration() : int(KNOB(SPACING, 2)) * shared_.priority.GetLookupPause());
   retry_time = std::clamp(retry_time, now, now + kMaxRetryDelay + kMaxDelay);
   const Duration retry_delay = std::min(retry_time - now, kMaxRetryDelay);
   co_await SleepUntil(clock_, std::min(retry_time - retry_delay, start_time_ + kMaxDelay));

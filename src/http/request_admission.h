@@ -1,14 +1,18 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
-#include <set>
 
 #include "http/http_message.h"
+#include "http/live_write_priority.h"
 #include "http/write_limit.h"
 #include "runtime/loop_admission.h"
 
 namespace waybill {
+
+// Returns the age of the newest event in the first bytes of a batch's body, or zero without one.
+using BatchAgeEstimator = std::function<Duration(ServerRequest&, std::string_view body_prefix)>;
 
 // The queues in front of one server's writes and lookups. See docs/routing.md.
 struct RequestAdmission {
@@ -16,17 +20,21 @@ struct RequestAdmission {
   // A larger batch counts as this, so that it does not block the others while it is parsed.
   static constexpr size_t kMaxBatchCost = kMiB;
 
-  Duration GetLookupPause() const;
+  // Whether the age of a batch can affect its admission.
+  bool IsCongested() const {
+    return clock.IsCpuContended() || writes.GetUsedCapacity() >= writes.GetCapacity();
+  }
   size_t GetWaitingBound() const;
 
   Clock& clock;
-  Duration write_latency{};
-  TimePoint write_time;
-  std::multiset<TimePoint> write_start_times;
+  BatchAgeEstimator estimate_batch_age;  // May be empty.
   WriteLimit write_limit;
   AdmissionQueue writes{clock, "the cluster's writers", write_limit.GetByteCount(), kMaxDelay,
                         GetWaitingBound()};
-  LoopAdmission lookups{clock, [this] { return GetLookupPause(); }};
+  LiveWritePriority priority{clock};
+  LoopAdmission lookups{clock, LoopAdmission::kLookupCapacity,
+                        [this] { return priority.GetLookupPause(); }};
+  LoopAdmission backfills{clock, 256 * kKiB, [this] { return priority.GetBackfillPause(); }};
   std::array<TimePoint, 2> retry_times;  // Of the last refused read, and write.
   TaskScope tasks;
 };
@@ -38,13 +46,13 @@ class ConnectionAdmission {
   ~ConnectionAdmission();
 
   void RecordRequestStart();
-  // body_size is absent for a chunked body.
-  Task<Status> AdmitWrite(const ServerRequest& request, std::optional<size_t> body_size);
+  // body_size is absent for a chunked body. age is as BatchAgeEstimator returns it.
+  Task<Status> AdmitWrite(const ServerRequest& request, std::optional<size_t> body_size,
+                          Duration age = {});
   Task<Status> AdmitLookup(const ServerRequest& request) {
     return shared_.lookups.WaitForStart({.flow_id = ComputeFlowId(request, 0)});
   }
   void RecordBodyEnd();
-  void EndWrite();
   void RecordResponse(const ServerResponse& response);
   // Precedes each 429. Returns the delay that it should advise.
   Task<Duration> DelayRefusal();
@@ -54,6 +62,7 @@ class ConnectionAdmission {
 
  private:
   uint64_t ComputeFlowId(const ServerRequest& request, size_t body_size) const;
+  void EndLiveBatch();
 
   RequestAdmission& shared_;
   Clock& clock_ = shared_.clock;
@@ -62,6 +71,7 @@ class ConnectionAdmission {
   TimePoint start_time_ = clock_.GetTime();
   std::optional<TimePoint> idle_start_time_;
   size_t cost_ = 0;                // Of the request, if it is a batch.
+  bool is_live_ = false;           // Whether it is an admitted batch, and no backfill.
   AdmissionQueue::Ticket ticket_;  // Until the batch is an outlier.
   TimerId outlier_timer_;
   std::optional<TimePoint> body_end_time_;  // Until the response.

@@ -16,7 +16,7 @@ constexpr size_t kMinBytes = 128 * kKiB;
 }  // namespace
 
 Duration WriteLimit::ComputeTarget(Duration base_latency) const {
-  const Duration scaled_target = int64_t(KNOB(SCALED_MS, 100)) * 1000000ns * kScaledBytes / byte_count_ * (KNOB(QUAD, 0) ? kScaledBytes : byte_count_) / byte_count_;
+  const Duration scaled_target = int64_t(KNOB(SCALED_MS, 100)) * 1000000ns * kScaledBytes / byte_count_ * (KNOB(QUAD, 1) ? kScaledBytes : byte_count_) / byte_count_;
   return std::clamp(std::max(2 * base_latency, scaled_target), kMinTargetLatency,
                     kMaxTargetLatency);
 }
@@ -36,8 +36,8 @@ void WriteLimit::RecordBatch(Duration latency, size_t cost, int64_t wall_time_us
   if (queue.GetCapacity() == byte_count_) {  // Otherwise the base is being measured.
     const size_t used_bytes = std::max(queue.GetUsedCapacity(), cost);
     const size_t max_bytes =
-        latency > target ? (KNOB(NODROP, 0) ? std::max(used_bytes, kScaledBytes) : used_bytes) : std::max(kInitialBytes, 2 * used_bytes);
-    const double gain = std::max(-0.5, 1 - latency / (1.0 * target)) * cost / (KNOB(NODROP, 0) && latency > target ? std::max(used_bytes, std::min(byte_count_, kScaledBytes)) : used_bytes);
+        latency > target ? (KNOB(NODROP, 1) ? std::max(used_bytes, kScaledBytes) : used_bytes) : std::max(kInitialBytes, 2 * used_bytes);
+    const double gain = std::max(-0.5, 1 - latency / (1.0 * target)) * cost / (KNOB(NODROP, 1) && latency > target ? std::max(used_bytes, std::min(byte_count_, kScaledBytes)) : used_bytes);
     byte_count_ = std::max(size_t(std::min(byte_count_, max_bytes) * (1 + gain)), kMinBytes);
   }
   // A standing queue would pass for the base latency. So before the base rises, all gateways send

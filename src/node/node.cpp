@@ -216,7 +216,8 @@ class Node::Implementation {
       const RequestAdmission& admission = gateway_->GetAdmission();
       counts[proto::SATURATED_RESOURCE_CLUSTER_WRITES] = admission.writes.GetOverloadCount();
       counts[proto::SATURATED_RESOURCE_EVENT_LOOP] +=
-          admission.lookups.GetQueue().GetOverloadCount();
+          admission.lookups.GetQueue().GetOverloadCount() +
+          admission.backfills.GetQueue().GetOverloadCount();
     }
     if (context_) {
       counts[proto::SATURATED_RESOURCE_SHARD_WRITER] = context_->counters.queue_refusal_count;

@@ -8,7 +8,6 @@
 #include <map>
 #include <optional>
 
-#include "common/knob.h"
 #include "query/query_scheduler.h"
 #include "query/read_context.h"
 #include "router/read_continuation.h"
@@ -156,11 +155,11 @@ template <typename Request, typename Response>
 void ReplicaReader::ProbeSlowReplica(Method<Request, Response> method,
                                      const RecipientList& replicas, const Request& request,
                                      TimePoint now) {
-  if (replicas.empty()) return;
+  // On contended CPUs most replicas look slow at times, and a probe would double most lookups.
+  if (replicas.empty() || runtime_.clock.IsCpuContended()) return;
   const Recipient& replica = replicas.back();
   if (!IsClearlySlower(GetMeanLatency(replica, now), GetMeanLatency(replicas.front(), now))) return;
   if (now < next_probe_times_[replica.node_id]) return;
-  if (KNOB(CREDIT, 0) && !TakeHedgeCredit()) return;
   next_probe_times_[replica.node_id] = now + kProbeInterval;
   // Long enough to be clearly slower, and short enough for a few fast samples to outweigh it.
   const Duration timeout = 3 * GetHedgeDelay(replicas.front(), now);

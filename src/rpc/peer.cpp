@@ -30,8 +30,10 @@ Duration ShareProbeRate(Duration interval, size_t peer_count) {
   return interval * std::max(int64_t(peer_count), kMaxFullRatePeerCount) / kMaxFullRatePeerCount;
 }
 
-Duration GetMinDelay(const PeerContext& context) {
-  return std::max(context.options.probe_delay, int64_t(KNOB(PROBE, 0)) * context.runtime.clock.GetRunQueueDelay());
+// While CPUs are contended most calls are slow, and their probes would outnumber them.
+Duration GetMinProbeDelay(const PeerContext& context) {
+  return context.options.probe_delay +
+         std::min<Duration>(int(KNOB(PROBE, 300)) * context.runtime.clock.GetExcessRunQueueDelay(), 200ms);
 }
 
 void CompleteCall(PendingCall& call, Status status) {
@@ -93,7 +95,7 @@ Status Peer::StartCall(PendingCall& call, uint16_t method_id, NodeId node_id,
   if (calls_.empty()) ++context_.awaited_count;
   calls_.push_back(call);
   // The check outlives the call, so that abandoned and expired calls detect a silent peer too.
-  ScheduleFirstProbe(now + GetMinDelay(context_));
+  ScheduleFirstProbe(now + GetMinProbeDelay(context_));
   context_.schedule_timeouts(call.deadline);
   return OkStatus();
 }
@@ -111,7 +113,7 @@ void Peer::Preconnect() {
 void Peer::StartCheck() {
   if (!IsReachable()) return;
   ScheduleFirstProbe(std::max(context_.runtime.clock.GetTime(),
-                              last_activity_time_ + GetMinDelay(context_)));
+                              last_activity_time_ + GetMinProbeDelay(context_)));
 }
 
 void Peer::AdoptSuspicion() {
@@ -199,7 +201,7 @@ Status Peer::HandleFrame(const FrameHeader& header, std::string_view payload) {
 // While many peers are slow, the interval doubles from the second probe after a call on. So the
 // probes grow with the calls, and not with their latency.
 Duration Peer::GetProbeDelay(TimePoint now) const {
-  const Duration min_delay = GetMinDelay(context_);
+  const Duration min_delay = GetMinProbeDelay(context_);
   // A process that stalls gets one probe for each stall, which the probe timeout has to measure.
   if (timeout_backoff_.HasRecentLateReply(now)) return min_delay;
   return std::clamp(now - last_call_time_, min_delay,
@@ -215,7 +217,7 @@ void Peer::RecordLateReply() {
 }
 
 Duration Peer::GetProbeTimeout(TimePoint now) const {
-  return std::max({context_.options.probe_timeout, timeout_backoff_.GetMinTimeout(now),
+  return std::max({context_.options.probe_timeout + std::min<Duration>(int(KNOB(PTIMEOUT, 300)) * context_.runtime.clock.GetExcessRunQueueDelay(), 200ms), timeout_backoff_.GetMinTimeout(now),
                    context_.timeout_backoff.GetMinTimeout(now)});
 }
 
@@ -268,7 +270,7 @@ void Peer::MarkUnreachable(std::string_view cause) {
   failure_ = MakeError(StatusCode::kUnavailable, "{} is unreachable: {}", address_, cause);
   if (!was_reachable) return;
   ++context_.unreachable_count;
-  LogDebug("a peer is unreachable", {{"peer", address_}, {"error", cause}});
+  LogInfo("a peer is unreachable", {{"peer", address_}, {"error", cause}});
   FailCalls(failure_);
   probe_backoff_.Reset();
   ScheduleBackgroundProbe(context_.runtime.clock.GetTime());

@@ -17,4 +17,12 @@ void Clock::RecordTimerDelay(Duration delay, TimePoint now) {
       change * std::min<Duration>(covered_time, 200ms).count() / Duration(1s).count();
 }
 
+// The mean covers a quarter of a second, since a shortage must be met before timeouts expire.
+void Clock::RecordRunQueueDelay(Duration delay, TimePoint now) {
+  constexpr Duration kWindow = 250ms;
+  const Duration covered_time = std::min(now - std::exchange(run_queue_sample_time_, now), kWindow);
+  run_queue_delay_ += (std::min(delay, kStarvationDelay) - run_queue_delay_) *
+                      covered_time.count() / kWindow.count();
+}
+
 }  // namespace waybill

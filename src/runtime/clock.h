@@ -2,6 +2,7 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <algorithm>
 #include <chrono>
 #include <compare>
 #include <cstdint>
@@ -53,21 +54,32 @@ class Clock {
 
   // A mean of how late the timers have run in about the last second.
   Duration GetSchedulingDelay() const { return scheduling_delay_; }
-  virtual Duration GetRunQueueDelay() const { return GetSchedulingDelay(); }
   // Whether the process gets much less CPU time than it needs. One pause does not make it so.
   bool IsStarved() const { return scheduling_delay_ > kStarvationDelay; }
+  // By how much the event loop's recent waits for a CPU exceed those on a machine with CPU time to
+  // spare. Unlike a timer's delay, it excludes the loop's own work and a hypervisor's late wake-up.
+  Duration GetExcessRunQueueDelay() const {
+    return std::max(run_queue_delay_ - kNormalRunQueueDelay, Duration());
+  }
+  bool IsCpuContended() const { return run_queue_delay_ > kNormalRunQueueDelay; }
   // For a periodic check that no failover waits for. Those of a starved process would otherwise
   // take all of its CPU time (journal/starvation.md).
   Duration GetCheckInterval(Duration normal_interval) const;
 
  protected:
   void RecordTimerDelay(Duration delay, TimePoint now);
+  // delay is the mean since the last call.
+  void RecordRunQueueDelay(Duration delay, TimePoint now);
 
   Duration tick_phase_{};  // Keeps the processes of one host from waking together.
 
  private:
+  static constexpr Duration kNormalRunQueueDelay = 200us;
+
   Duration scheduling_delay_{};
   TimePoint delay_sample_time_;
+  Duration run_queue_delay_{};
+  TimePoint run_queue_sample_time_;
 };
 
 }  // namespace waybill

@@ -1,9 +1,5 @@
 #include "runtime/system_clock.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
-#include "common/knob.h"
 #include <algorithm>
 #include <ctime>
 #include <random>
@@ -18,24 +14,6 @@ TimePoint SystemClock::GetTime() const {
   timespec time{};
   clock_gettime(CLOCK_BOOTTIME, &time);
   return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
-}
-
-Duration SystemClock::GetRunQueueDelay() const {
-  static const int descriptor = open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC);
-  static TimePoint time;
-  static Duration mean;
-  static int64_t last_wait, last_count;
-  const TimePoint now = GetWakeUpTime();
-  if (now < time + 50ms) return mean;
-  char text[80] = {};
-  pread(descriptor, text, sizeof text - 1, 0);
-  int64_t run, wait, count;
-  sscanf(text, "%ld %ld %ld", &run, &wait, &count);
-  const Duration sample((wait - last_wait) / std::max<int64_t>(1, count - last_count));
-  const double weight = std::min(1.0, double((now - time) / 1ms) / KNOB(WINDOW, 250));
-  mean += Duration(int64_t(double((sample - mean).count()) * weight));
-  last_wait = wait, last_count = count, time = now;
-  return mean;
 }
 
 int64_t SystemClock::GetWallTimeUs() const {
@@ -56,6 +34,9 @@ void SystemClock::CancelTimer(TimerId timer) {
 
 void SystemClock::RunDueTimers() {
   last_run_time_ = GetTime();
+  if (const auto delay = run_queue_.TakeSample(last_run_time_)) {
+    RecordRunQueueDelay(*delay, last_run_time_);
+  }
   // A timer that a callback starts waits for the next event, so that it cannot starve the sockets.
   const uint64_t last_due_sequence = last_sequence_;
   while (true) {

@@ -3,11 +3,12 @@
 
 #include "common/latency_histogram.h"
 #include "runtime/clock.h"
+#include "runtime/run_queue_sampler.h"
 #include "runtime/timer_queue.h"
 
 namespace waybill::internal {
 
-// Keeps the timers. The Reactor waits for their deadlines, so no method makes a system call.
+// Keeps the timers. The Reactor waits for their deadlines, so a timer costs no system call.
 class SystemClock final : public Clock {
  public:
   SystemClock();
@@ -25,8 +26,6 @@ class SystemClock final : public Clock {
   // How late each timer that had to wait has run.
   const LatencyHistogram& GetTimerDelays() const { return timer_delays_; }
 
-  Duration GetRunQueueDelay() const override;
-
  private:
   TimePoint wake_up_time_;
   TimePoint last_run_time_;
@@ -34,6 +33,7 @@ class SystemClock final : public Clock {
   uint64_t last_waiting_sequence_ = 0;  // last_sequence_ at the end of RunDueTimers.
   TimerQueue timers_;
   LatencyHistogram timer_delays_;
+  RunQueueSampler run_queue_;
 };
 
 }  // namespace waybill::internal

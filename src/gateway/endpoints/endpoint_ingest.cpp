@@ -18,6 +18,9 @@ constexpr size_t kMaxInlineParseSize = 512 * kKiB;
 constexpr size_t kMaxInlineHashSize = 4 * kMiB;
 // Charged before the first step, whose allocations are not yet known. It bounds the queued jobs.
 constexpr size_t kMinParseJobSize = 256 * kKiB;
+// A live batch has a few late events, so one row cannot tell its age.
+constexpr uint32_t kSampleRowCount = 4;
+constexpr size_t kMaxSampleSize = 4 * kKiB;
 
 constexpr LogMessage kRetractionMessage("retracting events", /*is_audit=*/true);
 
@@ -181,6 +184,17 @@ void CountEvents(const ParsedBatch& batch, const WriteResult& result, RequestMet
 }  // namespace
 
 Status CheckIngestParameters(const EndpointCall& call) { return GetBatchOptions(call).status(); }
+
+std::optional<int64_t> FindNewestSampleTime(const EndpointCall& call,
+                                            std::string_view body_prefix) {
+  StatusOr<BatchOptions> options = GetBatchOptions(call);
+  if (!options.ok() || options->encoding != ContentEncoding::kIdentity) return std::nullopt;
+  options->should_report_invalid = true;  // The prefix may end within an event.
+  options->max_row_count = kSampleRowCount;
+  const StatusOr<ParsedBatch> batch = ParseBatch(body_prefix.substr(0, kMaxSampleSize), *options);
+  if (!batch.ok() || batch->row_count == 0) return std::nullopt;
+  return std::ranges::max(SplitRows(batch->rows), {}, &RowView::GetTime).GetTime();
+}
 
 EndpointResult IngestEvents(EndpointCall& call) {
   CO_ASSIGN_OR_RETURN(BatchOptions options, GetBatchOptions(call));

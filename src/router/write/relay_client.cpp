@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "common/knob.h"
+#include "common/log.h"
 
 namespace waybill {
 namespace {
@@ -63,12 +64,15 @@ Task<StatusOr<proto::RelayWriteResponse>> RelayClient::CallRelay(
 
 Task<> RelayClient::WatchRelay(Recipient relay, Future<CallResult> result) {
   while (true) {
-    const Duration usual_latency = std::max(latency_.GetUpperBound(clock_.GetTime()), int64_t(KNOB(WATCH, 0)) * clock_.GetRunQueueDelay());
+    const Duration usual_latency = latency_.GetUpperBound(clock_.GetTime());
     co_await SleepFor(clock_, std::max(kMinWatchDelay, usual_latency));
+    // A relay on these CPUs is then slow too, and direct writes would cost several times as much.
+    if (KNOB(WATCH, 1) && clock_.IsCpuContended()) continue;
     const Duration timeout = std::max(kMinWatchTimeout, usual_latency);
     const auto response =
         co_await rpc_.Call(kRelayWriteMethod, relay, proto::RelayWriteRequest(), timeout);
-    if (!absl::IsDeadlineExceeded(response.status())) continue;
+    if (!absl::IsDeadlineExceeded(response.status()) || (KNOB(WATCH, 1) && clock_.IsCpuContended())) continue;
+    LogInfo("watch failed");
     co_return result.SetValue(MakeError(StatusCode::kUnavailable,
                                         "relay {} has not answered within {} ms", relay.address,
                                         timeout / 1ms));
