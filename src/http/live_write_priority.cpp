@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kLatencyLifetime = 2s;
 // A request that waits for one pause is not refused.
-constexpr Duration kMaxPause = LoopAdmission::kMaxDelay * 9 / 10;
+#define kMaxPause Duration(int(KNOB(MAX_PAUSE, 450)) * 1ms)
 
 }  // namespace
 

@@ -8,7 +8,7 @@ namespace waybill {
 namespace {
 
 constexpr Duration kMinTargetLatency = 100ms;
-constexpr Duration kMaxTargetLatency = 750ms;
+#define kMaxTargetLatency Duration(int(KNOB(MAXT, 750)) * 1ms)
 constexpr Duration kBaseInterval = 2s;
 // Below a standard batch. It leaves room for small ones beside a few that wait for a failed shard.
 constexpr size_t kMinBytes = 128 * kKiB;
