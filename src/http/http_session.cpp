@@ -267,8 +267,8 @@ Task<> HttpSession::AdmitBatch() {
   const std::optional<size_t> size = parser_->GetContentLength();
   const RequestAdmission& shared = context_.admission;
   const Duration age =
-      size && shared.estimate_batch_age && shared.IsCongested()
-          ? shared.estimate_batch_age(request_, std::string_view(input_).substr(0, *size))
+      size && shared.IsCongested()
+          ? shared.EstimateAge(request_, std::string_view(input_).substr(0, *size))
           : Duration();
   admission_error_ = co_await admission_.AdmitWrite(request_, size, age);
   if (state_ != State::kAdmitting) co_return;
@@ -291,12 +291,14 @@ Task<> HttpSession::AdmitBatch() {
 
 Task<ServerResponse> HttpSession::AnswerRequest() {
   Status status = std::exchange(admission_error_, OkStatus());
-  if (const Endpoint endpoint = ClassifyTarget(request_.target);
-      (endpoint == Endpoint::kTimeline || endpoint == Endpoint::kLatest) &&
+  const Endpoint endpoint = ClassifyTarget(request_.target);
+  if ((endpoint == Endpoint::kTimeline || endpoint == Endpoint::kLatest) &&
       !context_.admission.lookups.TryStart()) {
     status = co_await admission_.AdmitLookup(request_);
   }
-  admission_.RecordBodyEnd();
+  admission_.RecordBodyEnd(endpoint == Endpoint::kIngest
+                               ? context_.admission.EstimateAge(request_, request_.body)
+                               : Duration());
   ServerResponse response =
       status.ok() ? co_await context_.handler(request_) : MakeErrorResponse(status);
   admission_.RecordResponse(response);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/knob.h"
 #include "runtime/loop_admission.h"
 
 namespace waybill {
@@ -10,7 +9,14 @@ namespace {
 
 constexpr Duration kLatencyLifetime = 2s;
 // A request that waits for one pause is not refused.
-#define kMaxPause Duration(int(KNOB(MAX_PAUSE, 450)) * 1ms)
+constexpr Duration kMaxPause = LoopAdmission::kMaxDelay * 9 / 10;
+constexpr Duration kNormalLatency = 40ms;
+// Below the latency at which the write limit makes live batches wait.
+constexpr Duration kCongestedLatency = 150ms;
+// A batch waits for the slowest of many threads at each of its hops, so for this many mean delays.
+constexpr int kDelayFactor = 200;
+// Backfills have their longest pause before lookups have any.
+constexpr Duration kLookupThreshold = 40ms;
 
 }  // namespace
 
@@ -26,14 +32,20 @@ Duration LiveWritePriority::GetLatency() const {
                   start_times_.empty() ? Duration() : now - *start_times_.begin());
 }
 
-// A slow disk, link or shard is no reason to pause, so the wait for a CPU bounds the pause.
-Duration LiveWritePriority::ComputePause(Duration tolerated_latency, int gain) const {
-  const Duration pressure = std::min(GetLatency() - int(KNOB(SETPOINT, 40)) * 1ms, int(KNOB(CPU_GAIN, 200)) * clock_.GetExcessRunQueueDelay());
-  return std::clamp(gain * (pressure - tolerated_latency), Duration(), kMaxPause);
+// A slow disk, link or shard is no reason to pause lookups.
+Duration LiveWritePriority::EstimateCpuDelay() const {
+  if (!clock_.IsCpuContended()) return {};
+  return std::min(GetLatency() - kNormalLatency, kDelayFactor * clock_.GetExcessRunQueueDelay());
 }
 
-Duration LiveWritePriority::GetBackfillPause() const { return ComputePause(0ms, int(KNOB(B_GAIN, 16))); }
+// A backfill loads every shard, so the machine that lacks CPU time may be another.
+Duration LiveWritePriority::GetBackfillPause() const {
+  const Duration pause = std::max(16 * EstimateCpuDelay(), 4 * (GetLatency() - kCongestedLatency));
+  return std::clamp(pause, Duration(), kMaxPause);
+}
 
-Duration LiveWritePriority::GetLookupPause() const { return ComputePause(int(KNOB(STAGE, 40)) * 1ms, int(KNOB(GAIN, 4))); }
+Duration LiveWritePriority::GetLookupPause() const {
+  return std::clamp(4 * (EstimateCpuDelay() - kLookupThreshold), Duration(), kMaxPause);
+}
 
 }  // namespace waybill

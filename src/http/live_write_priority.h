@@ -6,8 +6,8 @@
 
 namespace waybill {
 
-// How long a gateway's other requests pause while a shortage of CPU time delays its live batches.
-// A backfill yields first, and then lookups. See journal/cpu-shortage.md.
+// How long a gateway's other requests pause while its live batches are slow. A backfill yields
+// first. Lookups follow only if this machine lacks CPU time. See journal/cpu-shortage.md.
 class LiveWritePriority {
  public:
   explicit LiveWritePriority(const Clock& clock) : clock_(clock) {}
@@ -22,7 +22,8 @@ class LiveWritePriority {
  private:
   // That of the last batch, or the age of an older one in flight. Zero without recent batches.
   Duration GetLatency() const;
-  Duration ComputePause(Duration tolerated_latency, int gain) const;
+  // The part of that latency which a shortage of CPU time can explain. It may be negative.
+  Duration EstimateCpuDelay() const;
 
   const Clock& clock_;
   std::multiset<TimePoint> start_times_;  // Of the batches in flight.

@@ -1,7 +1,6 @@
 #include "http/request_admission.h"
 
 #include "common/hash.h"
-#include "common/knob.h"
 #include "common/late_events.h"
 
 namespace waybill {
@@ -13,15 +12,17 @@ constexpr size_t kRequestCost = 8 * kKiB;
 constexpr size_t kCompressionRatio = 8;
 constexpr Duration kMaxRetryDelay = 4s;
 
+// A refused batch returns older than most of its producer's. In the flow of its own class it takes
+// turns with those, instead of queueing behind them again.
+uint64_t GetAgeClass(Duration age) {
+  return std::bit_width(uint64_t(std::clamp<Duration>(age, 0s, 2 * kMinLateAge) / 1s));
+}
+
 Task<> HoldTicket(Clock& clock, AdmissionQueue::Ticket /*ticket*/, Duration duration) {
   co_await SleepFor(clock, duration);
 }
 
 }  // namespace
-
-size_t RequestAdmission::GetWaitingBound() const {
-  return size_t(KNOB(WAIT_RATIO, 2)) * write_limit.GetByteCount();
-}
 
 ConnectionAdmission::ConnectionAdmission(RequestAdmission& shared, std::string_view peer_host)
     : shared_(shared), host_digest_(ComputeChecksum(peer_host)) {}
@@ -52,29 +53,26 @@ Task<Status> ConnectionAdmission::AdmitWrite(const ServerRequest& request,
   const size_t size = body_size.value_or(RequestAdmission::kMaxBatchCost / 4) *
                       (request.content_encoding.empty() ? 1 : kCompressionRatio);
   cost_ = std::min(size + kRequestCost, RequestAdmission::kMaxBatchCost);
-  const bool is_backfill = age > kMinLateAge;
-  // A refused batch returns older than most of its producer's. As a flow of its own age, it takes
-  // turns with those instead of queueing behind them again.
-  const auto age_seconds = uint64_t(std::clamp<Duration>(age, 0s, 2 * kMinLateAge) / 1s);
-  const AdmissionRequest admission = {
-      cost_, ComputeFlowId(request, size) + 128 * (KNOB(AGE, 1) ? uint64_t(std::bit_width(age_seconds)) : is_backfill),
-      clock_.GetTime() + kMaxDelay};
-  if (is_backfill) CO_RETURN_IF_ERROR(co_await shared_.backfills.WaitForStart({.cost = cost_}));
+  const AdmissionRequest admission = {cost_, ComputeFlowId(request, size) + GetAgeClass(age) * 128,
+                                      clock_.GetTime() + kMaxDelay};
+  if (age > kMinLateAge) {
+    CO_RETURN_IF_ERROR(co_await shared_.backfills.WaitForStart({.cost = cost_}));
+  }
   CO_ASSIGN_OR_RETURN(ticket_, co_await shared_.writes.Acquire(admission));
-  // A larger batch takes long by itself.
-  is_live_ = !is_backfill && cost_ < RequestAdmission::kMaxBatchCost;
   outlier_timer_ = clock_.StartTimer(clock_.GetTime() + shared_.write_limit.GetOutlierLatency(),
                                      [this] { ticket_.reset(); });
   co_return OkStatus();
 }
 
-void ConnectionAdmission::RecordBodyEnd() {
+void ConnectionAdmission::RecordBodyEnd(Duration age) {
   body_end_time_ = clock_.GetTime();
+  // A larger batch takes long by itself.
+  is_live_ = ticket_ && age <= kMinLateAge && cost_ < RequestAdmission::kMaxBatchCost;
   if (is_live_) shared_.priority.StartBatch(*body_end_time_);
 }
 
 void ConnectionAdmission::EndLiveBatch() {
-  if (std::exchange(is_live_, false) && body_end_time_) shared_.priority.EndBatch(*body_end_time_);
+  if (std::exchange(is_live_, false)) shared_.priority.EndBatch(*body_end_time_);
 }
 
 void ConnectionAdmission::RecordResponse(const ServerResponse& response) {
@@ -99,8 +97,9 @@ void ConnectionAdmission::RecordResponse(const ServerResponse& response) {
 Task<Duration> ConnectionAdmission::DelayRefusal() {
   const TimePoint now = clock_.GetTime();
   TimePoint& retry_time = shared_.retry_times[cost_ > 0];
+  // Only a few lookups start in each of their pauses.
   retry_time += std::max(shared_.write_limit.EstimateServiceTime(10 * kRequestCost),
-                         cost_ > 0 ? Duration() : int(KNOB(SPACING, 2)) * shared_.priority.GetLookupPause());
+                         cost_ > 0 ? Duration() : 2 * shared_.priority.GetLookupPause());
   retry_time = std::clamp(retry_time, now, now + kMaxRetryDelay + kMaxDelay);
   const Duration retry_delay = std::min(retry_time - now, kMaxRetryDelay);
   co_await SleepUntil(clock_, std::min(retry_time - retry_delay, start_time_ + kMaxDelay));

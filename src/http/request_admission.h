@@ -20,17 +20,20 @@ struct RequestAdmission {
   // A larger batch counts as this, so that it does not block the others while it is parsed.
   static constexpr size_t kMaxBatchCost = kMiB;
 
+  // body_prefix may be the whole body.
+  Duration EstimateAge(ServerRequest& request, std::string_view body_prefix) const {
+    return estimate_batch_age ? estimate_batch_age(request, body_prefix) : Duration();
+  }
   // Whether the age of a batch can affect its admission.
   bool IsCongested() const {
-    return clock.IsCpuContended() || writes.GetUsedCapacity() >= writes.GetCapacity();
+    return priority.GetBackfillPause() > 0s || writes.GetUsedCapacity() >= writes.GetCapacity();
   }
-  size_t GetWaitingBound() const;
 
   Clock& clock;
   BatchAgeEstimator estimate_batch_age;  // May be empty.
   WriteLimit write_limit;
   AdmissionQueue writes{clock, "the cluster's writers", write_limit.GetByteCount(), kMaxDelay,
-                        GetWaitingBound()};
+                        2 * write_limit.GetByteCount()};
   LiveWritePriority priority{clock};
   LoopAdmission lookups{clock, LoopAdmission::kLookupCapacity,
                         [this] { return priority.GetLookupPause(); }};
@@ -52,7 +55,8 @@ class ConnectionAdmission {
   Task<Status> AdmitLookup(const ServerRequest& request) {
     return shared_.lookups.WaitForStart({.flow_id = ComputeFlowId(request, 0)});
   }
-  void RecordBodyEnd();
+  // age is that of a batch, which its first bytes may not have shown to AdmitWrite.
+  void RecordBodyEnd(Duration age = {});
   void RecordResponse(const ServerResponse& response);
   // Precedes each 429. Returns the delay that it should advise.
   Task<Duration> DelayRefusal();
@@ -71,7 +75,7 @@ class ConnectionAdmission {
   TimePoint start_time_ = clock_.GetTime();
   std::optional<TimePoint> idle_start_time_;
   size_t cost_ = 0;                // Of the request, if it is a batch.
-  bool is_live_ = false;           // Whether it is an admitted batch, and no backfill.
+  bool is_live_ = false;           // Whether shared_.priority counts the request.
   AdmissionQueue::Ticket ticket_;  // Until the batch is an outlier.
   TimerId outlier_timer_;
   std::optional<TimePoint> body_end_time_;  // Until the response.

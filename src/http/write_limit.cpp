@@ -2,13 +2,11 @@
 
 #include <algorithm>
 
-#include "common/knob.h"
-
 namespace waybill {
 namespace {
 
 constexpr Duration kMinTargetLatency = 100ms;
-#define kMaxTargetLatency Duration(int(KNOB(MAXT, 750)) * 1ms)
+constexpr Duration kMaxTargetLatency = 750ms;
 constexpr Duration kBaseInterval = 2s;
 // Below a standard batch. It leaves room for small ones beside a few that wait for a failed shard.
 constexpr size_t kMinBytes = 128 * kKiB;
@@ -16,7 +14,7 @@ constexpr size_t kMinBytes = 128 * kKiB;
 }  // namespace
 
 Duration WriteLimit::ComputeTarget(Duration base_latency) const {
-  const Duration scaled_target = int64_t(KNOB(SCALED_MS, 100)) * 1000000ns * kScaledBytes / byte_count_ * (KNOB(QUAD, 1) ? kScaledBytes : byte_count_) / byte_count_;
+  const Duration scaled_target = kMinTargetLatency * kScaledBytes / byte_count_;
   return std::clamp(std::max(2 * base_latency, scaled_target), kMinTargetLatency,
                     kMaxTargetLatency);
 }
@@ -34,17 +32,18 @@ void WriteLimit::RecordBatch(Duration latency, size_t cost, int64_t wall_time_us
   const bool has_waiters = queue.GetWaiterCount() > 0;
   const Duration target = has_waiters ? GetTargetLatency() : kMaxTargetLatency;
   if (queue.GetCapacity() == byte_count_) {  // Otherwise the base is being measured.
-    const size_t used_bytes = std::max(queue.GetUsedCapacity(), cost);
+    // Where few batches are in flight, one slow batch must not take the limit to their size.
+    const size_t min_bytes = latency > target ? std::min(byte_count_, kScaledBytes) : 0;
+    const size_t used_bytes = std::max({queue.GetUsedCapacity(), cost, min_bytes});
     const size_t max_bytes =
-        latency > target ? (KNOB(NODROP, 1) ? std::max(used_bytes, kScaledBytes) : used_bytes) : std::max(kInitialBytes, 2 * used_bytes);
-    const double gain = std::max(-0.5, 1 - latency / (1.0 * target)) * cost / (KNOB(NODROP, 1) && latency > target ? std::max(used_bytes, std::min(byte_count_, kScaledBytes)) : used_bytes);
+        latency > target ? used_bytes : std::max(kInitialBytes, 2 * used_bytes);
+    const double gain = std::max(-0.5, 1 - latency / (1.0 * target)) * cost / used_bytes;
     byte_count_ = std::max(size_t(std::min(byte_count_, max_bytes) * (1 + gain)), kMinBytes);
   }
   // A standing queue would pass for the base latency. So before the base rises, all gateways send
   // one batch at a time, by the wall clock: for one round trip to drain, and one to measure.
-  const bool should_measure = KNOB(MEASURE, 1) && has_waiters && ComputeTarget(min_latency_) > target &&
+  const bool should_measure = has_waiters && ComputeTarget(min_latency_) > target &&
                               wall_time_us * 1us % kBaseInterval + 2 * target >= kBaseInterval;
-  if (KNOB(FIXED, 0)) return;
   queue.SetCapacity(should_measure ? kMinBytes : byte_count_);
 }
 

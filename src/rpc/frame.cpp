@@ -1,10 +1,5 @@
 #include "rpc/frame.h"
 
-#include <fcntl.h>
-#include <sys/mman.h>
-
-#include <atomic>
-
 #include <algorithm>
 #include <cstddef>
 #include <limits>
@@ -74,9 +69,6 @@ std::optional<Duration> GetRequestTimeout(const FrameHeader& header) {
 }
 
 FrameHeader SealFrameHeader(FrameHeader header, std::string_view payload) {
-  static auto* const counts = static_cast<std::atomic<uint64_t>*>(
-      getenv("COUNTS") ? mmap(nullptr, 65536, PROT_READ | PROT_WRITE, MAP_SHARED, open(getenv("COUNTS"), O_RDWR), 0) : nullptr);
-  if (counts) ++counts[int(header.kind) * 1024 + (header.method_id + (header.method_id == 760 && payload.size() < 9 ? 9 : 0)) % 1024];
   header.payload_size = uint32_t(payload.size());
   header.payload_checksum = ComputeChecksum(payload);
   header.header_checksum = ComputeHeaderChecksum(header);

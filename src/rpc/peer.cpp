@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/knob.h"
 #include "common/log.h"
 #include "rpc/error_codec.h"
 
@@ -30,10 +29,14 @@ Duration ShareProbeRate(Duration interval, size_t peer_count) {
   return interval * std::max(int64_t(peer_count), kMaxFullRatePeerCount) / kMaxFullRatePeerCount;
 }
 
-// While CPUs are contended most calls are slow, and their probes would outnumber them.
+// On contended CPUs most calls are slow. Their probes would outnumber them, and each false verdict
+// repeats work. This is added to the delay before a probe, and to its timeout.
+Duration GetContentionMargin(const PeerContext& context) {
+  return std::min<Duration>(300 * context.runtime.clock.GetExcessRunQueueDelay(), 200ms);
+}
+
 Duration GetMinProbeDelay(const PeerContext& context) {
-  return context.options.probe_delay +
-         std::min<Duration>(int(KNOB(PROBE, 300)) * context.runtime.clock.GetExcessRunQueueDelay(), 200ms);
+  return context.options.probe_delay + GetContentionMargin(context);
 }
 
 void CompleteCall(PendingCall& call, Status status) {
@@ -217,7 +220,7 @@ void Peer::RecordLateReply() {
 }
 
 Duration Peer::GetProbeTimeout(TimePoint now) const {
-  return std::max({context_.options.probe_timeout + std::min<Duration>(int(KNOB(PTIMEOUT, 300)) * context_.runtime.clock.GetExcessRunQueueDelay(), 200ms), timeout_backoff_.GetMinTimeout(now),
+  return std::max({context_.options.probe_timeout + GetContentionMargin(context_), timeout_backoff_.GetMinTimeout(now),
                    context_.timeout_backoff.GetMinTimeout(now)});
 }
 
@@ -270,7 +273,7 @@ void Peer::MarkUnreachable(std::string_view cause) {
   failure_ = MakeError(StatusCode::kUnavailable, "{} is unreachable: {}", address_, cause);
   if (!was_reachable) return;
   ++context_.unreachable_count;
-  LogInfo("a peer is unreachable", {{"peer", address_}, {"error", cause}});
+  LogDebug("a peer is unreachable", {{"peer", address_}, {"error", cause}});
   FailCalls(failure_);
   probe_backoff_.Reset();
   ScheduleBackgroundProbe(context_.runtime.clock.GetTime());

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "common/knob.h"
-
 namespace waybill {
 namespace {
 
@@ -27,7 +25,7 @@ Status AdmissionQueue::CheckCapacity(const AdmissionRequest& request) {
   const auto busy_cost = double(std::max(capacity_, used_capacity_));
   if (double(flow_cost + request.cost) > max_waiting_ratio_ * busy_cost) return Refuse();
   // Little's law. The margin of two makes a refusal after the wait rare.
-  return (max_delay_ == 1s ? KNOB(MARGIN, 2) : 2) * mean_hold_time_ * double(cost) / busy_cost <= GetMaxWait() ? OkStatus() : Refuse();
+  return 2 * mean_hold_time_ * double(cost) / busy_cost <= GetMaxWait() ? OkStatus() : Refuse();
 }
 
 Task<StatusOr<AdmissionQueue::Ticket>> AdmissionQueue::Acquire(AdmissionRequest request) {

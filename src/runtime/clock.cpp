@@ -23,6 +23,8 @@ void Clock::RecordRunQueueDelay(Duration delay, TimePoint now) {
   const Duration covered_time = std::min(now - std::exchange(run_queue_sample_time_, now), kWindow);
   run_queue_delay_ += (std::min(delay, kStarvationDelay) - run_queue_delay_) *
                       covered_time.count() / kWindow.count();
+  // A hypervisor's stalls often cause lower waits, which less work would not shorten.
+  is_cpu_contended_ = run_queue_delay_ > (is_cpu_contended_ ? kNormalRunQueueDelay : 1ms);
 }
 
 }  // namespace waybill

@@ -2,7 +2,6 @@
 
 #include <absl/functional/any_invocable.h>
 
-#include <algorithm>
 #include <chrono>
 #include <compare>
 #include <cstdint>
@@ -56,12 +55,13 @@ class Clock {
   Duration GetSchedulingDelay() const { return scheduling_delay_; }
   // Whether the process gets much less CPU time than it needs. One pause does not make it so.
   bool IsStarved() const { return scheduling_delay_ > kStarvationDelay; }
-  // By how much the event loop's recent waits for a CPU exceed those on a machine with CPU time to
-  // spare. Unlike a timer's delay, it excludes the loop's own work and a hypervisor's late wake-up.
+  // Whether many threads compete for this machine's CPUs: from when the event loop's mean wait for
+  // one exceeds 1 ms, until it is normal. Unlike a timer's delay, that excludes the loop's own work.
+  bool IsCpuContended() const { return is_cpu_contended_; }
+  // By how much that wait exceeds the normal one. Zero unless the CPUs are contended.
   Duration GetExcessRunQueueDelay() const {
-    return std::max(run_queue_delay_ - kNormalRunQueueDelay, Duration());
+    return is_cpu_contended_ ? run_queue_delay_ - kNormalRunQueueDelay : Duration();
   }
-  bool IsCpuContended() const { return run_queue_delay_ > kNormalRunQueueDelay; }
   // For a periodic check that no failover waits for. Those of a starved process would otherwise
   // take all of its CPU time (journal/starvation.md).
   Duration GetCheckInterval(Duration normal_interval) const;
@@ -80,6 +80,7 @@ class Clock {
   TimePoint delay_sample_time_;
   Duration run_queue_delay_{};
   TimePoint run_queue_sample_time_;
+  bool is_cpu_contended_ = false;
 };
 
 }  // namespace waybill

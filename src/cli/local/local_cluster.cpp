@@ -19,7 +19,6 @@
 #include "gateway/auth/key_text.h"
 #include "node/node.h"
 #include "server/etcd_launcher/etcd_version.h"
-#include "common/knob.h"
 
 namespace waybill {
 namespace {
@@ -85,11 +84,11 @@ void AppendLargeClusterFlags(const LocalProcess& process, std::span<const Config
     std::ranges::replace(key, '_', '-');
     arguments.push_back(fmt::format("--{}={}", key, value));
   };
-  add_default(ProcessRole::kNode, "commit_tick_ms", int(KNOB(TICK, 18)));
+  add_default(ProcessRole::kNode, "commit_tick_ms", 18);
   add_default(ProcessRole::kNode, "parts_in_flight", 1);
   add_default(ProcessRole::kNode, "verify_mib_per_second", 3);
-  add_default(ProcessRole::kCoordinator, "appends_in_flight", int(KNOB(APPENDS, 3)));
-  add_default(ProcessRole::kCoordinator, "append_interval_ms", int(KNOB(INTERVAL, 2)));
+  add_default(ProcessRole::kCoordinator, "appends_in_flight", 3);
+  add_default(ProcessRole::kCoordinator, "append_interval_ms", 2);
 }
 
 }  // namespace

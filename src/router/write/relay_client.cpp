@@ -3,9 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "common/knob.h"
-#include "common/log.h"
-
 namespace waybill {
 namespace {
 
@@ -66,13 +63,12 @@ Task<> RelayClient::WatchRelay(Recipient relay, Future<CallResult> result) {
   while (true) {
     const Duration usual_latency = latency_.GetUpperBound(clock_.GetTime());
     co_await SleepFor(clock_, std::max(kMinWatchDelay, usual_latency));
-    // A relay on these CPUs is then slow too, and direct writes would cost several times as much.
-    if (KNOB(WATCH, 1) && clock_.IsCpuContended()) continue;
+    // The relay may share these CPUs, and direct writes would cost them several times as much.
+    if (clock_.IsCpuContended()) continue;
     const Duration timeout = std::max(kMinWatchTimeout, usual_latency);
     const auto response =
         co_await rpc_.Call(kRelayWriteMethod, relay, proto::RelayWriteRequest(), timeout);
-    if (!absl::IsDeadlineExceeded(response.status()) || (KNOB(WATCH, 1) && clock_.IsCpuContended())) continue;
-    LogInfo("watch failed");
+    if (!absl::IsDeadlineExceeded(response.status()) || clock_.IsCpuContended()) continue;
     co_return result.SetValue(MakeError(StatusCode::kUnavailable,
                                         "relay {} has not answered within {} ms", relay.address,
                                         timeout / 1ms));

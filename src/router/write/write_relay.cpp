@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/knob.h"
 #include "manifest/proto_conversion.h"
 #include "router/partitioned_batch.h"
 #include "rpc/error_codec.h"
@@ -15,7 +14,7 @@ constexpr Duration kTickPerShard = 33us;
 // After so many ticks without rows, waiting for the next one would combine nothing.
 constexpr int kIdleTickCount = 4;
 // The longest wait of a tick for the commits of earlier ones.
-#define kMaxTickDelay Duration(int64_t(KNOB(TICK_DELAY, 50)) * 1ms)
+constexpr Duration kMaxTickDelay = 50ms;
 // All gateways leave a relay that has failed for one, since two relays double a group's commits.
 constexpr Duration kYieldDuration = 1min;
 
@@ -125,8 +124,7 @@ Duration WriteRelay::GetTickOffset() const {
   const size_t shard_index = topology.GetShardIndex(std::get<1>(requests_.begin()->first));
   for (size_t index = 0; index < group_count; ++index) {
     if (GetGroupShardIndexes(index, group_count, shard_count).Contains(shard_index)) {
-      const auto phase_count = int64_t(KNOB(PHASES, 6));
-      return configured_tick_ * (int64_t(index) % phase_count) / phase_count;
+      return configured_tick_ * int64_t(index) / int64_t(group_count);
     }
   }
   return {};
@@ -148,9 +146,9 @@ Task<> WriteRelay::RunTicks() {
     // The timer may be early by the wall clock.
     const int64_t tick_index = (wall_time + tick / 8) / tick;
     ++tick_count_;
-    if (configured_tick_ == Duration() || KNOB(PHASES, 6) < 6) {
-      cohort_.set_id(tick_index * 8 + (configured_tick_ == Duration() ? 0 : offset * 7 / tick));
-      cohort_.set_call_count(CountRelayGroups(*topology_.GetTopology(), options_) / (configured_tick_ == Duration() ? 1 : size_t(KNOB(PHASES, 6))));
+    if (configured_tick_ == Duration()) {
+      cohort_.set_id(tick_index);
+      cohort_.set_call_count(CountRelayGroups(*topology_.GetTopology(), options_));
     }
     for (auto& [key, request] : std::exchange(requests_, {})) {
       tasks_.Spawn(SendRequest(key, std::move(request)));

@@ -211,6 +211,19 @@ TEST_F(RelayTest, SlownessOfAllNodesDoesNotMakeTheGatewaysWriteTwice) {
   FinishLoad();
 }
 
+TEST_F(RelayTest, StallOfARelayOnContendedCpusDoesNotMakeTheGatewaysWriteTwice) {
+  for (Server* node : cluster_.GetNodes()) node->process.SetRunQueueDelay(2ms);
+  StartLoad();
+  world_.RunFor(2s);
+  request_counts_.clear();
+  GetRelay().process.Pause();
+  world_.RunFor(300ms);
+  EXPECT_LE(request_counts_[kWriteMethod.id], kShardCount);
+  GetRelay().process.Resume();
+  world_.RunFor(1s);
+  FinishLoad();
+}
+
 class SmallClusterTest : public RelayFixture {
  protected:
   SmallClusterTest() : RelayFixture(RelayOptions()) {}

@@ -116,7 +116,7 @@ TimerId SimulatedProcess::StartTimer(TimePoint deadline, Callback callback) {
   auto run_timer = [this, due_time, callback = std::move(callback)]() mutable {
     const Duration now = scheduler_.GetElapsedTime();
     RecordTimerDelay(now - due_time, TimePoint(now));
-    RecordRunQueueDelay(is_throttled_ ? now - due_time : Duration(), TimePoint(now));
+    RecordRunQueueDelay(is_throttled_ ? now - due_time : reported_run_queue_delay_, TimePoint(now));
     callback();
   };
   const EventId id = scheduler_.ScheduleAt(time + stopped_duration_, std::move(run_timer), &owner_,

@@ -67,6 +67,8 @@ class SimulatedProcess final : private Clock, private WorkerPool {
   void StartRandomPauses(Duration mean_interval, DurationRange durations);
   // It outlasts crashes.
   void SetSlowness(const MachineSlowness& slowness);
+  // What the kernel reports while no CPU quota applies. It delays nothing.
+  void SetRunQueueDelay(Duration delay) { reported_run_queue_delay_ = delay; }
   // They outlast crashes too.
   void SetCosts(const MachineCosts& costs) { owner_.costs = costs; }
   // For work that the simulation omits, such as parsing a request.
@@ -107,6 +109,7 @@ class SimulatedProcess final : private Clock, private WorkerPool {
   void Terminate(std::optional<UnsyncedData> power_loss);
 
   Scheduler& scheduler_;
+  Duration reported_run_queue_delay_{};
   EventOwner owner_;
   MachineSlowness slowness_;
   bool is_throttled_ = false;

@@ -13,6 +13,31 @@ namespace {
 
 using testing::HasSubstr;
 
+TEST_F(GatewayTest, FirstBytesOfABatchShowTheAgeOfItsNewestEvent) {
+  const auto estimate_age_hours = [this](std::string type, std::string_view body_prefix,
+                                         std::string encoding = "") {
+    ServerRequest request{.method = "POST",
+                          .target = "/v1/events",
+                          .content_type = std::move(type),
+                          .content_encoding = std::move(encoding)};
+    return std::chrono::round<std::chrono::hours>(
+               gateway_.GetAdmission().EstimateAge(request, body_prefix))
+        .count();
+  };
+  const auto make_line = [](int64_t age_hours) { return MakeLine("a", -age_hours * 3'600'000); };
+  const std::string lines = make_line(9) + make_line(3) + make_line(5);
+  EXPECT_EQ(estimate_age_hours("application/x-ndjson", lines + R"({"shipment_id":"a","ev)"), 3);
+  EXPECT_EQ(estimate_age_hours("application/x-ndjson", make_line(9) + make_line(-2)), 0);
+  EXPECT_EQ(estimate_age_hours("application/json", fmt::format("[{0},{0},{0},{0},{{", make_line(2))),
+            2);
+  EXPECT_EQ(estimate_age_hours("text/csv", "shipment_id,event_time\na,0001-01-01T00:00:00Z\nb,20"),
+            24);
+  // An unknown age delays nothing, and the handler reports the error.
+  EXPECT_EQ(estimate_age_hours("application/x-ndjson", ""), 0);
+  EXPECT_EQ(estimate_age_hours("application/x-ndjson", lines, "gzip"), 0);
+  EXPECT_EQ(estimate_age_hours("text/html", lines), 0);
+}
+
 TEST_F(GatewayTest, CountsInsertedAndDuplicateEvents) {
   EXPECT_EQ(ParseBody(IngestLines(MakeLines(5, 5))).at("inserted"), 5);
   // This body is large enough for a worker thread.

@@ -1,6 +1,7 @@
 // Gateways in front of a model of the cluster: one queue, and a fixed latency.
 #include "http/request_admission.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -22,6 +23,7 @@ class RequestAdmissionTest : public testing::Test {
     std::optional<Duration> failure_delay;
     bool has_other_shards = true;
     bool follows_advice = false;
+    Duration event_age{};
     Duration max_refusal_latency{};
     std::vector<Duration> latencies;
     size_t refusal_count = 0;
@@ -33,10 +35,10 @@ class RequestAdmissionTest : public testing::Test {
   }
 
   // The cluster also works for a client that has left, until its own deadline.
-  Task<> SendBatch(Producer& producer, Future<Duration> retry_delay) {
+  Task<> SendBatch(Producer& producer, Duration age, Future<Duration> retry_delay) {
     const TimePoint start_time = clock_.GetTime();
     ConnectionAdmission connection(gateways_[runtime_.random() % gateways_.size()], producer.host);
-    if (!(co_await connection.AdmitWrite({}, kBatchSize)).ok()) {
+    if (!(co_await connection.AdmitWrite({}, kBatchSize, age)).ok()) {
       const Duration advice = co_await connection.DelayRefusal();
       ++producer.refusal_count;
       producer.max_refusal_latency =
@@ -44,7 +46,7 @@ class RequestAdmissionTest : public testing::Test {
       co_return retry_delay.SetValue(producer.follows_advice ? std::max<Duration>(advice, 50ms)
                                                              : 5ms);
     }
-    connection.RecordBodyEnd();
+    connection.RecordBodyEnd(age);
     if (busy_end_time_ > clock_.GetTime() + 2 * kClientTimeout) co_await SleepFor(clock_, 1h);
     busy_end_time_ = std::max(busy_end_time_, clock_.GetTime()) + service_time_;
     co_await SleepUntil(clock_, busy_end_time_ + base_latency_);
@@ -59,15 +61,48 @@ class RequestAdmissionTest : public testing::Test {
     retry_delay.SetValue(0s);
   }
 
-  Task<> AttemptBatch(Producer& producer) {
+  // Returns whether the batch was saved.
+  Task<bool> AttemptBatch(Producer& producer, Duration age = {}) {
     const Future<Duration> retry_delay;
     TaskScope attempt;
-    attempt.Spawn(SendBatch(producer, retry_delay));
+    attempt.Spawn(SendBatch(producer, age + producer.event_age, retry_delay));
     if (!co_await retry_delay.WaitUntil(clock_, clock_.GetTime() + kClientTimeout)) {
       ++producer.timeout_count;
     } else if (const Duration delay = co_await retry_delay.TakeValue(); delay > 0s) {
       co_await SleepFor(clock_, delay);
+    } else {
+      co_return true;
     }
+    co_return false;
+  }
+
+  Task<> OfferBatch(Producer& producer) { co_await AttemptBatch(producer); }
+
+  // Each batch has current events, and is repeated until it is saved.
+  Task<> RunRetryingClient(Producer& producer, std::vector<Duration>& waits) {
+    while (true) {
+      const TimePoint start_time = clock_.GetTime();
+      while (!co_await AttemptBatch(producer, clock_.GetTime() - start_time)) {
+      }
+      waits.push_back(clock_.GetTime() - start_time);
+    }
+  }
+
+  Task<> RunLookupClient(size_t& lookup_count) {
+    while (true) {
+      if ((co_await gateways_[0].lookups.WaitForStart({})).ok()) ++lookup_count;
+      co_await SleepFor(clock_, 10ms);
+    }
+  }
+
+  // Returns the lookups a second that one gateway starts for ten clients.
+  size_t MeasureLookupRate() {
+    world_.RunFor(3s);
+    size_t lookup_count = 0;
+    TaskScope clients;
+    for (int count = 0; count < 10; ++count) clients.Spawn(RunLookupClient(lookup_count));
+    world_.RunFor(5s);
+    return lookup_count / 5;
   }
 
   Task<> RunClient(Producer& producer) {
@@ -77,7 +112,7 @@ class RequestAdmissionTest : public testing::Test {
   Task<> OfferLoad(Producer& producer, int batches_per_second) {
     std::exponential_distribution<double> interval(batches_per_second);
     while (true) {
-      tasks_.Spawn(AttemptBatch(producer));
+      tasks_.Spawn(OfferBatch(producer));
       co_await SleepFor(clock_, int64_t(interval(runtime_.random) * 1e6) * 1us);
     }
   }
@@ -91,14 +126,15 @@ class RequestAdmissionTest : public testing::Test {
     world_.RunFor(15s);
     for (Producer* producer : {&heavy_, &light_}) {
       *producer = {producer->host, producer->failure_delay, producer->has_other_shards,
-                   producer->follows_advice};
+                   producer->follows_advice, producer->event_age};
     }
     world_.RunFor(20s);
     return double(heavy_.latencies.size() + light_.latencies.size()) / 20;
   }
 
   World world_;
-  Runtime& runtime_ = world_.AddProcess("node").GetRuntime();
+  SimulatedProcess& process_ = world_.AddProcess("node");
+  Runtime& runtime_ = process_.GetRuntime();
   Clock& clock_ = runtime_.clock;
   Duration service_time_ = 5ms;
   Duration base_latency_ = 10ms;
@@ -212,6 +248,80 @@ TEST_F(RequestAdmissionTest, BatchesForAFailedShardDoNotDelayOthersOfTheSameProd
   EXPECT_EQ(light_.refusal_count, 0);
   ASSERT_FALSE(light_.latencies.empty());
   EXPECT_LE(std::ranges::max(light_.latencies) / 1ms, 50);
+}
+
+TEST_F(RequestAdmissionTest, OneSlowSecondDoesNotShrinkTheLimitsForGood) {
+  AddGateways(144);
+  service_time_ = 500us;
+  base_latency_ = 1s;
+  tasks_.Spawn(OfferLoad(light_, 500));
+  world_.RunFor(1500ms);
+  base_latency_ = 300ms;
+  world_.RunFor(10s);
+  EXPECT_LT(light_.refusal_count + light_.timeout_count, light_.latencies.size() / 100);
+}
+
+TEST_F(RequestAdmissionTest, RefusedBatchIsPreferredWhenItReturns) {
+  AddGateways(12);
+  std::vector<Duration> waits;
+  for (int count = 0; count < 512; ++count) tasks_.Spawn(RunRetryingClient(heavy_, waits));
+  world_.RunFor(60s);
+  tasks_.CancelTasks();
+  EXPECT_GT(heavy_.refusal_count, 1000);
+  EXPECT_GE(waits.size(), 60 * 190);
+  // Without any order, the mean is the same: 512 clients share 200 batches a second.
+  EXPECT_LE(std::ranges::max(waits) / 1ms, 4 * 512 * 1000 / 200);
+}
+
+TEST_F(RequestAdmissionTest, LookupsYieldOnlyToLiveBatchesThatLackCpuTime) {
+  AddGateways(1);
+  base_latency_ = 300ms;
+  process_.SetRunQueueDelay(2ms);
+  EXPECT_GT(MeasureLookupRate(), 900) << "without batches";
+
+  heavy_.event_age = 3h;
+  tasks_.Spawn(OfferLoad(heavy_, 5));
+  EXPECT_GT(MeasureLookupRate(), 900) << "beside a backfill";
+
+  tasks_.Spawn(RunClient(light_));
+  EXPECT_THAT(MeasureLookupRate(), testing::AllOf(testing::Gt(10), testing::Lt(50)));
+  EXPECT_EQ(light_.refusal_count, 0);
+
+  process_.SetRunQueueDelay(100us);
+  EXPECT_GT(MeasureLookupRate(), 900) << "beside a slow disk";
+
+  process_.SetRunQueueDelay(2ms);
+  base_latency_ = 10ms;
+  EXPECT_GT(MeasureLookupRate(), 900) << "beside fast batches";
+}
+
+TEST_F(RequestAdmissionTest, BackfillYieldsBeforeLookups) {
+  AddGateways(1);
+  service_time_ = 1ms;
+  base_latency_ = 70ms;
+  process_.SetRunQueueDelay(2ms);
+  heavy_.event_age = 3h;
+  StartFlood(4);
+  EXPECT_GT(MeasureGoodput(), 50);
+
+  tasks_.Spawn(RunClient(light_));
+  MeasureGoodput();
+  EXPECT_THAT(heavy_.latencies.size(), testing::AllOf(testing::Gt(20), testing::Lt(20 * 10)));
+  EXPECT_EQ(light_.refusal_count, 0);
+  EXPECT_GT(MeasureLookupRate(), 900);
+}
+
+TEST_F(RequestAdmissionTest, BackfillYieldsToLiveBatchesOnAnotherMachinesShortage) {
+  AddGateways(96);
+  service_time_ = 700us;
+  base_latency_ = 60ms;
+  heavy_.event_age = 3h;
+  StartFlood();
+  tasks_.Spawn(OfferLoad(light_, 1000));
+  EXPECT_GE(MeasureGoodput(), 0.9 / 700e-6);
+  EXPECT_LT(light_.refusal_count + light_.timeout_count, light_.latencies.size() / 1000);
+  std::ranges::sort(light_.latencies);
+  EXPECT_LE(light_.latencies.back(), 3 * light_.latencies[light_.latencies.size() / 2]);
 }
 
 TEST_F(RequestAdmissionTest, OnlyAConnectionThatIsMostlyIdleIsSparse) {

@@ -88,6 +88,17 @@ TEST_F(FailureDetectionTest, TimeoutGrowsAfterThreeLateRepliesInARowAndRecovers)
   EXPECT_EQ(CallDuringPause(kDetectionTime + 5ms), StatusCode::kUnavailable);
 }
 
+TEST_F(FailureDetectionTest, CallerOnContendedCpusWaitsLongerWithinABound) {
+  client_process_.SetRunQueueDelay(1s);
+  const auto record_contention = [this] {
+    world_.RunTask(SleepFor(client_process_.GetRuntime().clock, 1s));
+  };
+  record_contention();
+  EXPECT_EQ(CallDuringPause(kDetectionTime + 300ms), StatusCode::kOk);
+  record_contention();
+  EXPECT_EQ(CallDuringPause(kDetectionTime + 405ms), StatusCode::kUnavailable);
+}
+
 TEST_F(FailureDetectionTest, PausesOneSecondApartDoNotExtendTheTimeout) {
   for (int index = 0; index < 50; ++index) {
     EXPECT_EQ(CallDuringPause(kDetectionTime + 5ms), StatusCode::kUnavailable);

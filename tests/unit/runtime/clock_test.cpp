@@ -35,6 +35,19 @@ class SchedulingDelayTest : public testing::Test {
   TaskScope tasks_;
 };
 
+TEST_F(SchedulingDelayTest, ContentionStartsWithLongWaitsAndEndsWithNormalOnes) {
+  const auto is_contended = [this](Duration run_queue_delay) {
+    process_.SetRunQueueDelay(run_queue_delay);
+    world_.RunFor(2s);
+    EXPECT_EQ(clock_.GetExcessRunQueueDelay() > 0s, clock_.IsCpuContended());
+    return clock_.IsCpuContended();
+  };
+  EXPECT_FALSE(is_contended(600us));
+  EXPECT_TRUE(is_contended(2ms));
+  EXPECT_TRUE(is_contended(600us));
+  EXPECT_FALSE(is_contended(100us));
+}
+
 TEST_F(SchedulingDelayTest, OnePauseDelaysNoCheck) {
   PauseProcess(1min);
   EXPECT_GT(clock_.GetSchedulingDelay(), 0s);
