@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/knob.h"
 #include "runtime/loop_admission.h"
 
 namespace waybill {
@@ -45,7 +46,7 @@ Duration LiveWritePriority::GetBackfillPause() const {
 }
 
 Duration LiveWritePriority::GetLookupPause() const {
-  return std::clamp(4 * (EstimateCpuDelay() - kLookupThreshold), Duration(), kMaxPause);
+  return std::clamp(int(KNOB(G, 4)) * std::min(GetLatency() - int(KNOB(L, 80)) * 1ms, kDelayFactor * clock_.GetExcessRunQueueDelay() - int(KNOB(X, 1)) * kLookupThreshold), Duration(), kMaxPause);
 }
 
 }  // namespace waybill
