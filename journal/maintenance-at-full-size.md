@@ -39,3 +39,10 @@ My first guess was that the appends extend new files after the discard, which ma
 That code is in the commit "Keep appending to preallocated segments during a purge", and is reverted.
 
 A pacer was not built: it reacts after a step, and here the first step of all nodes together is the stall. Separate machines do not need the turns, and pay up to 200 ms for each node. A node cannot tell whether its disk is shared.
+
+## After the fixes
+
+Three more runs, at commit a1ae7135, are in [the manual](../docs/performance.md#maintenance). They do not show the target. The steady phase itself had a p99 of 328 to 389 and saved
+431,000 to 483,000 events/s, with at most 0.1 withheld cores, and lookups waited up to 21 s beside the feed. The last run recovered after its fourth phase, without a restart.
+That machine may have been slower: on 14 of its CPUs, 4.0 had a longest wait of 27,300, 19,259 and 22,164, and 4.1 of 748, 758 and 627, with a lookup p50 of 5.4 to 11.8 s.
+These runs do not exclude a regression, because dac2ad72 did not run there.
