@@ -45,4 +45,5 @@ A pacer was not built: it reacts after a step, and here the first step of all no
 Three more runs, at commit a1ae7135, are in [the manual](../docs/performance.md#maintenance). They do not show the target. The steady phase itself had a p99 of 328 to 389 and saved
 431,000 to 483,000 events/s, with at most 0.1 withheld cores, and lookups waited up to 21 s beside the feed. The last run recovered after its fourth phase, without a restart.
 That machine may have been slower: on 14 of its CPUs, 4.0 had a longest wait of 27,300, 19,259 and 22,164, and 4.1 of 748, 758 and 627, with a lookup p50 of 5.4 to 11.8 s.
-These runs do not exclude a regression, because dac2ad72 did not run there.
+On a third machine, without a roll, the two commits then alternated under the standard load for 30 s: an ack p99 of 72, 41 and 38 before, and of 39, 36 and 36 after.
+So the steady load has no regression, but a cluster that has been rolled was not compared.
