@@ -114,6 +114,10 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
+# The operator page ignores its query, and has no file "1".
+PAGE_STATUS_CODES = {("GET", "/ui"): 200, ("GET", "/ui/{file}"): 404}
+
+
 def send_empty_request(api, route, headers=None, **parameters):
     method, path = route
     return api.send_request(method, ARGUMENT_PATTERN.sub("1", path), None, headers, **parameters)
@@ -146,7 +150,12 @@ def test_document_matches_the_route_table(cluster):
         if content:
             assert list_accepted_values(send_empty_request(api, route), 415) == set(content), route
         headers = {"Content-Type": "application/json"}
-        names = list_accepted_values(send_empty_request(api, route, headers, unknown=1), 400)
+        response = send_empty_request(api, route, headers, unknown=1)
+        if route in PAGE_STATUS_CODES:
+            assert response.status_code == PAGE_STATUS_CODES[route], route
+            names = set()
+        else:
+            names = list_accepted_values(response, 400)
         parameters = operation.get("parameters", [])
         documented_names = {entry["name"] for entry in parameters if entry["in"] == "query"}
         members = content.get("application/json", {}).get("schema", {}).get("properties", {})
@@ -171,10 +180,11 @@ def test_each_operation_needs_its_documented_role(cluster):
         # An admitted request ends with a 400 or a 415, and changes nothing.
         status_code = send_empty_request(anonymous_api, route, unknown=1).status_code
         assert (status_code == 401) is (role is not None), route
+        admitted_codes = (PAGE_STATUS_CODES[route],) if route in PAGE_STATUS_CODES else (400, 415)
         for key_role, api in apis.items():
             status_code = send_empty_request(api, route, unknown=1).status_code
             is_too_weak = role is not None and role not in INCLUDED_ROLES[key_role]
-            assert status_code in ((403,) if is_too_weak else (400, 415)), route
+            assert status_code in ((403,) if is_too_weak else admitted_codes), route
 
 
 def call_event_routes(client):
