@@ -21,10 +21,15 @@
 | The memory of index builds | Could pass without overlapping builds, or below the ingest's peak. | One node gets all indexes at once, and the peak is reset. It grows by about 80 MiB, and with 4.0.0 by 466 to 535. |
 | The model of `ingest --follow` | Never cut a row in `copytruncate`, accepted any line with an `R`, and let one gap excuse every lost file and any order. | Cuts first cells, knows each line, matches a gap to each lost file by its line, and always checks the order. That found [a bug](follow-reorders-unterminated-line.md). |
 | Random faults on real processes | Ran only in `soak`. | `test_random_faults` is in the gate. |
+| The flood of handshakes beside writes | Ignored failed handshakes, since a later test shares its helper. | Fails on any. Only the test of health checks ignores `OSError`. |
 | A resumed, busy relay | Was deleted with its mechanism. | Is back, since it asserts an outcome. |
 
 The model of `--follow` still accepts the rest of a CSV row after a file that has left no trace, which is a known issue, and a false gap or
 any order after a truncation that equal heads and tails hide. The mixed simulator mixes this build with release 3, not with 4.0.0.
+
+Commit 9487679b, which restored checks, also added an exemption that its message does not name. `ReplicaChecker::CheckNoEventIsDeleted` skips an event with
+`was_dropped_by_lost_erasure`: a merge rightly dropped it for an erasure whose loss was accepted later, so the model no longer has that erasure. A new insert
+clears the flag. A third independent model reviewer read it and found it sound. The seed that needed it is not recorded.
 
 ## Seed 7000927 of the mixed simulator
 

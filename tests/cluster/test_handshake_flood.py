@@ -16,14 +16,14 @@ HEALTH_CHECK_TIMEOUT_SECONDS = 2
 
 
 @contextlib.contextmanager
-def flood_with_handshakes(apis):
+def flood_with_handshakes(apis, ignored_exceptions=()):
     """Each element of apis gets one connection at a time."""
     has_ended = threading.Event()
 
     def repeat_handshakes(api):
         connection, handshake_count = api.open_connection(), 0
         while not has_ended.is_set():
-            with contextlib.closing(connection), contextlib.suppress(OSError):
+            with contextlib.closing(connection), contextlib.suppress(*ignored_exceptions):
                 connection.connect()
                 handshake_count += 1
         return handshake_count
@@ -53,7 +53,7 @@ def test_busy_node_answers_health_checks_from_the_address_of_a_flood(new_cluster
     with concurrent.futures.ThreadPoolExecutor() as executor:
         load = executor.submit(run_bench, cluster, "--duration=20", "--clients=32")
         time.sleep(2)
-        with flood_with_handshakes(100 * [api]):
+        with flood_with_handshakes(100 * [api], ignored_exceptions=(OSError,)):
             while not load.done():
                 start_time = time.monotonic()
                 with (
