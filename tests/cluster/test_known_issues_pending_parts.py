@@ -1,7 +1,5 @@
 """Open bugs of parts whose rows must be inserted again."""
 
-import os
-
 from harness import disk_faults
 from harness.etcd import erase_etcd
 from harness.events import assert_stored_once, make_batch, make_event
@@ -10,9 +8,9 @@ from harness.interrupted_recovery import interrupt_recovery
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.single_shard import NODE_NAMES, merge_insert_parts, save_merged_part
 from harness.unmerged_parts import (
-    FIRST_RECORD_OFFSET,
     post_uncommitted_events,
     save_unmerged_part,
+    truncate_segments,
 )
 from harness.upgrades import replace_binary, start_previous_release
 from harness.waiting import wait_until
@@ -20,12 +18,6 @@ from test_recover_unlisted import damage_quarantine_entry_and_kill_peer, leave_u
 
 SERVICE_TIMEOUT_FLAG = "--timeout=15"
 DAY_SECONDS = 86_400
-
-
-def truncate_segments(cluster, *node_names):
-    for name in node_names:
-        for path in disk_faults.list_segment_files(cluster.get_data_directory(name)):
-            os.truncate(path, FIRST_RECORD_OFFSET)
 
 
 def restart_coordinators(cluster):

@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from harness.erasure import erase_shipments
 from harness.events import assert_stored_once, make_batch
 from harness.failing_io import FailingIo
 from harness.health import (
@@ -20,7 +21,8 @@ from harness.operations import (
     set_settings,
     submit_operation,
 )
-from harness.single_shard import save_merged_part
+from harness.single_shard import merge_insert_parts, save_merged_part
+from harness.unmerged_parts import truncate_segments
 from harness.waiting import wait_until
 
 
@@ -181,6 +183,22 @@ def test_stop_does_not_count_on_a_node_whose_reads_of_later_blocks_hang(new_clus
     failing_io.start_hanging("read_later_block", "*/node-0/data/parts/*")
     wait_until(lambda: "disk_unreliable" in get_problems(new_cluster), "the problem")
     assert not is_safe_to_stop(api, "node-1")
+
+
+def test_stop_does_not_count_on_a_node_that_loads_its_erasures(new_cluster, failing_io):
+    api = new_cluster.get_api("node-3")
+    erase_shipments(api, ["erased"])
+    merge_insert_parts(new_cluster, lambda: make_batch(40))
+    new_cluster.run_command("local", "stop", "node-0")
+    truncate_segments(new_cluster, "node-0")
+    failing_io.start_hanging("read_buffered", "*/node-0/data/parts/*")
+    new_cluster.run_command("local", "start", "node-0", environment=failing_io.environment)
+    wait_until(new_cluster.get_api("node-0").is_ready, "the readiness of node-0")
+    wait_until(
+        lambda: "node-0 lacks parts" in get_stop_refusal(new_cluster, "node-1"), "the refusal"
+    )
+    failing_io.stop_failures()
+    wait_until_safe_to_stop(new_cluster, "node-1")
 
 
 def test_stop_does_not_count_on_a_node_with_a_hung_read_that_no_probe_repeats(

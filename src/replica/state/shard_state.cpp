@@ -329,6 +329,12 @@ void ShardState::FillReport(proto::ReplicaReport* report) const {
   report->set_has_stalled_merge(context_.GetTime() < merge_stall_end_time_);
   if (!write_error_.ok()) report->mutable_write_error()->assign(GetMessage(write_error_));
   uint64_t missing_part_count = unreadable_part_count_;
+  // After a start, the replica can neither read nor write until it has loaded its erasures.
+  if (const LivePart* part = erasure_index_.FindMissingPart(HashRange());
+      part != nullptr && !incomplete_parts_.contains(part->entry.part.id) &&
+      PredatesStart(part->entry)) {
+    ++missing_part_count;
+  }
   uint64_t missing_byte_count = 0;
   for (const auto& element : incomplete_parts_by_version_) {
     const LivePart& part = *element.second;

@@ -1,10 +1,19 @@
 """Leaves a part of a single-shard cluster only in the segments of its stopped nodes."""
 
+import os
+
+from harness import disk_faults
 from harness.events import make_batch
 from harness.single_shard import NODE_NAMES
 from harness.waiting import wait_until
 
 FIRST_RECORD_OFFSET = 4096
+
+
+def truncate_segments(cluster, *node_names):
+    for name in node_names:
+        for path in disk_faults.list_segment_files(cluster.get_data_directory(name)):
+            os.truncate(path, FIRST_RECORD_OFFSET)
 
 
 def save_unmerged_part(cluster, node_names=NODE_NAMES):
