@@ -71,15 +71,17 @@ class LossClient {
     }
   }
 
-  // Repeats the request until it is refused for the cluster version. Returns whether it was.
-  bool WaitForRefusal(PartId id) {
+  // Repeats the request until it is refused for the cluster version. Returns whether it was. With
+  // may_accept, it also ends once shard has removed the part.
+  bool WaitForRefusal(const ShardModel& shard, PartId id, bool may_accept) {
     const std::string expected_text = fmt::format(
         "{} needs cluster version {}", kAcceptLossFeature.name, kAcceptLossFeature.first_version);
     const Duration deadline = run_.world.GetElapsedTime() + kRecoveryTimeout;
     for (; !run_.HasFailed(); run_.RunFor(kPollInterval)) {
       const bool is_accepted = !SendRequest(id, DrawJobId()).is_null();
       if (last_body_.find(expected_text) != std::string::npos) return true;
-      if (is_accepted || run_.world.GetElapsedTime() >= deadline) {
+      if (may_accept && !shard.live_parts.contains(id)) return false;
+      if ((is_accepted && !may_accept) || run_.world.GetElapsedTime() >= deadline) {
         run_.verdict.ReportLivenessViolation("accepted loss", "no refusal before the finalize: {}",
                                              last_body_);
       }
@@ -119,41 +121,9 @@ Task<Status> ExportBeforeSalvage(SimulationRun& run, const ShardModel& shard,
   co_return OkStatus();
 }
 
-}  // namespace
-
-void CheckLossIsRefused(SimulationRun& run, const ShardModel& shard, const CommittedPart& part) {
+void CheckSalvage(SimulationRun& run, const ShardModel& shard, const CommittedPart& part,
+                  LossClient& client) {
   const PartId id = part.entry.part.id;
-  Server& gateway = *run.random.DrawElement(run.cluster.GetNodes());
-  gateway.has_http_server = true;
-  RestartServer(run, gateway);
-  run.WaitUntilReady();
-  if (gateway.runs_previous_release) return;
-  LossClient client(run, gateway, shard.id);
-  if (client.WaitForRefusal(id)) run.world.IncrementCounter("recovery.loss_refused");
-  if (shard.live_parts.contains(id)) return;
-  run.verdict.ReportSafetyViolation("accepted loss", "part {} was removed before the finalize", id);
-}
-
-void CheckAcceptedLoss(SimulationRun& run, const ShardModel& shard, const CommittedPart& part) {
-  const PartId id = part.entry.part.id;
-  Server& gateway = *run.random.DrawElement(run.cluster.GetNodes());
-  gateway.has_http_server = true;
-  RestartServer(run, gateway);
-  run.WaitUntilReady();
-  LossClient client(run, gateway, shard.id);
-  // The manifest checker reports the removal of any part but the withheld one.
-  client.SendRequest(run.random.DrawElement(shard.live_parts).first, client.DrawJobId());
-  // A request for a part that is not live any more would salvage it.
-  if (shard.live_parts.contains(id)) client.SendRequest(id, client.DrawJobId());
-  if (run.random.DrawBool(0.5)) {
-    run.RunFor(run.random.DrawDuration({0ms, 20ms}));
-    for (Server& server : run.cluster.GetServers()) {
-      if (run.random.DrawBool(0.4)) RestartServer(run, server);
-    }
-    run.WaitUntilReady();
-  }
-  run.RequireSuccess("pending part",
-                     [&] { return ExportBeforeSalvage(run, shard, part, gateway); });
   client.AcceptLoss(id);
   if (run.HasFailed()) return;
   if (shard.live_parts.contains(id)) {
@@ -178,6 +148,52 @@ void CheckAcceptedLoss(SimulationRun& run, const ShardModel& shard, const Commit
                                              event->Describe(), node.GetName());
   }
   run.world.IncrementCounter("recovery.loss_salvaged");
+}
+
+}  // namespace
+
+bool CheckLossIsRefused(SimulationRun& run, const ShardModel& shard, const CommittedPart& part) {
+  const PartId id = part.entry.part.id;
+  Server& gateway = *run.random.DrawElement(run.cluster.GetNodes());
+  gateway.has_http_server = true;
+  RestartServer(run, gateway);
+  run.WaitUntilReady();
+  // The gateway and the coordinator each refuse, unless they run release 3.
+  const bool may_accept =
+      gateway.runs_previous_release &&
+      std::ranges::any_of(run.cluster.GetCoordinators(), &Server::runs_previous_release);
+  LossClient client(run, gateway, shard.id);
+  if (!client.WaitForRefusal(shard, id, may_accept)) {
+    if (!run.HasFailed()) CheckSalvage(run, shard, part, client);
+    return false;
+  }
+  run.world.IncrementCounter("recovery.loss_refused");
+  if (shard.live_parts.contains(id)) return true;
+  run.verdict.ReportSafetyViolation("accepted loss", "part {} was removed before the finalize", id);
+  return false;
+}
+
+void CheckAcceptedLoss(SimulationRun& run, const ShardModel& shard, const CommittedPart& part) {
+  const PartId id = part.entry.part.id;
+  Server& gateway = *run.random.DrawElement(run.cluster.GetNodes());
+  gateway.has_http_server = true;
+  RestartServer(run, gateway);
+  run.WaitUntilReady();
+  LossClient client(run, gateway, shard.id);
+  // The manifest checker reports the removal of any part but the withheld one.
+  client.SendRequest(run.random.DrawElement(shard.live_parts).first, client.DrawJobId());
+  // A request for a part that is not live any more would salvage it.
+  if (shard.live_parts.contains(id)) client.SendRequest(id, client.DrawJobId());
+  if (run.random.DrawBool(0.5)) {
+    run.RunFor(run.random.DrawDuration({0ms, 20ms}));
+    for (Server& server : run.cluster.GetServers()) {
+      if (run.random.DrawBool(0.4)) RestartServer(run, server);
+    }
+    run.WaitUntilReady();
+  }
+  run.RequireSuccess("pending part",
+                     [&] { return ExportBeforeSalvage(run, shard, part, gateway); });
+  CheckSalvage(run, shard, part, client);
 }
 
 }  // namespace waybill

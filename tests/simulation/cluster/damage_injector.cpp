@@ -141,8 +141,9 @@ void DamageInjector::AddStrayFile(Server& node, bool has_operations) {
       break;
     }
     default:
-      bytes = MakePart(cluster_.GetClusterId(), id, shard.hash_range,
-                       generator_.CreateEventInRange(shard.hash_range).GetRow());
+      ModelEvent& event = generator_.CreateEventInRange(shard.hash_range);
+      event.is_stray = true;
+      bytes = MakePart(cluster_.GetClusterId(), id, shard.hash_range, event.GetRow());
       // An operation may change the node's hash ranges before it examines the part.
       if (has_operations) {
         reasons.insert(QuarantineReason::kForeign);

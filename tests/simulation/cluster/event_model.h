@@ -50,6 +50,8 @@ struct ModelEvent {
   std::set<uint64_t> earlier_epoch_versions;              // Those from before the last recovery.
   // Above those of the shipment's events that were acknowledged before it was created.
   int64_t min_order_version = 0;
+  // AddStrayFile has planted it in a part of format 1, which has no versions.
+  bool is_stray = false;
   // It was inserted again with a new commit version, so the feed has it out of order.
   bool has_new_commit_version = false;
   int visible_entry_count = 0;  // Erasures do not hide an entry. Meaningless once it has expired.

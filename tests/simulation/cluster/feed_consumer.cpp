@@ -123,9 +123,8 @@ void FeedConsumer::CheckRow(RowView row, uint64_t order_version) {
 
 // It relies on no stamp, so it also holds after a recovery and an accepted loss.
 void FeedConsumer::CheckAcknowledgementOrder(const ModelEvent& event) {
-  // A stray part of format 1 has no versions, so its salvaged event precedes all others.
-  const bool is_stray = event.stored_stamp == RowStamp{};
-  if (IsErasureRow(event.GetRow()) || is_stray) return;
+  // A salvaged event without versions precedes all others.
+  if (IsErasureRow(event.GetRow()) || (event.is_stray && event.stored_stamp == RowStamp{})) return;
   const ModelEvent*& newest = newest_events_[event.GetRow().GetHash()];
   if (newest == nullptr || newest->creation_time < event.creation_time) newest = &event;
   if (event.acknowledgements.empty() || event.has_new_commit_version ||

@@ -251,7 +251,8 @@ void ManifestChecker::ApplyEdit(ShardModel& shard, const proto::ShardEdit& edit)
 }
 
 void ManifestChecker::ApplyAcceptedLoss(ShardModel& shard, const proto::ShardEdit& edit) {
-  may_invalidate_feed_ = is_salvaging_ = true;
+  may_invalidate_feed_ = true;
+  is_salvaging_ = has_order_stamps_;  // Cluster version 3 has no pending parts.
   const auto removed = shard.live_parts.extract(withheld_part_);
   const auto is_withheld = [this](const proto::PartId& id) {
     return FromProto(id) == withheld_part_;
@@ -331,7 +332,8 @@ bool ManifestChecker::IsKeptCommitVersion(ModelEvent& event, RowStamp stamp, Par
     return insert.first == stamp.commit_version && insert.second != id;
   };
   if (std::ranges::none_of(event.commit_versions, is_earlier_insert)) LoadAttempts();
-  return stamp == RowStamp{} || std::ranges::any_of(event.commit_versions, is_earlier_insert);
+  return (event.is_stray && stamp == RowStamp{}) ||
+         std::ranges::any_of(event.commit_versions, is_earlier_insert);
 }
 
 bool ManifestChecker::ReplacesAcknowledgedStamp(const ModelEvent& event, RowStamp stamp) const {
@@ -346,9 +348,8 @@ void ManifestChecker::CheckStamp(const ManifestEntry& entry, RowStamp stamp, Mod
     const auto is_in_part = [&](const ModelEvent* other) {
       return !other->part_ids.empty() && other->part_ids.back() == entry.part.id;
     };
-    // A stray part of format 1 has no order.
-    const bool is_in_order =
-        stamp.order_version == 0 || int64_t(stamp.order_version) >= event.min_order_version;
+    const bool is_in_order = (event.is_stray && stamp.order_version == 0) ||
+                             int64_t(stamp.order_version) >= event.min_order_version;
     // A reinserted row keeps the log index of its attempt, which may be ahead of the log. After the
     // finalize, later rows exceed it without a higher commit version.
     const bool is_below_later_rows =

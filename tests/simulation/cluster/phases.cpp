@@ -116,8 +116,7 @@ void WithholdPart(SimulationRun& run, const ShardModel& shard, const CommittedPa
       CheckAcceptedLoss(run, shard, part);
       return run.StopClients();
     }
-    CheckLossIsRefused(run, shard, part);
-    if (run.HasFailed()) return;
+    if (!CheckLossIsRefused(run, shard, part)) return run.StopClients();
   }
 
   Server& node = *run.random.DrawElement(shard.replicas).node;

@@ -23,8 +23,9 @@ void CheckReplicaLoss(SimulationRun& run);
 // A part that no replica has is named in the status and fails only some requests, until one copy
 // returns or its loss is accepted.
 void CheckUnavailablePart(SimulationRun& run);
-// In cluster version 3. No replica of shard has part.
-void CheckLossIsRefused(SimulationRun& run, const ShardModel& shard, const CommittedPart& part);
+// In cluster version 3. No replica of shard has part. Returns whether the loss was refused; if
+// release 3 has accepted it, its salvage is checked.
+bool CheckLossIsRefused(SimulationRun& run, const ShardModel& shard, const CommittedPart& part);
 // Only part, which no replica of shard has, loses its events. A copy that returns is salvaged.
 void CheckAcceptedLoss(SimulationRun& run, const ShardModel& shard, const CommittedPart& part);
 // Of two processes with one name, the one that registered earlier exits.
