@@ -84,7 +84,7 @@ TEST(SlowWriterTest, KnownIssueSaturatedLinkCostsOverHalfASecond) {
     cluster.GetReplica(0).process.SetSlowness({.bytes_per_second = 2'500'000});
     longest_wait = cluster.MeasureLatencies(kTransitionDuration).longest_wait;
   }
-  EXPECT_LE(longest_wait / 1ms, 2400) << "the documented bound";
+  EXPECT_LE(longest_wait / 1ms, 2500) << "the documented bound";
   EXPECT_GT(longest_wait / 1ms, 500) << "no seed shows it: expect at most 500 ms instead";
 }
 
