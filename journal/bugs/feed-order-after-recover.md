@@ -10,6 +10,10 @@
 - **The same in `accept-loss`:** Salvaged events followed newer ones. They now keep their versions while they lie within a pending part, and the resolution ends the shard's cursors once more. A coordinator of 4.0.0 would not, so beside one they get new versions.
 - **A gap in that fix:** The writer decided for a whole batch, so one duplicate or erased row outside the pending part, from the copy of an earlier loss, gave all rows new versions. An independent model tester found it. It now decides for each row (`test_second_accepted_loss_keeps_the_order_of_rows_from_the_copy_of_the_first`).
 - **A refused attempt came first:** If the journals tied, a dead writer restored first, and an event got the position and the tie order of its refused attempt. The insert parts that are not pending now wait for the second turn, and the entries of a former replica until the shard serves. `test_recover_gives_an_event_the_order_of_its_acknowledged_attempt` and the simulator's `commit order` check show it.
-- **Open:** An event that `quarantine restore`, a late node or a returning copy of a pending part inserts into a serving shard is a new change. With its old version, an open cursor would miss it. `test_feed_keeps_the_order_of_a_part_that_returns_after_recover` expects to fail.
-  - A pending part could keep its versions as a salvage does, if every resolution in a serving shard ended the cursors. That has not been built. `accept-loss` can resolve the part while a returning copy's insert is in flight, and a cursor opened between the two would miss those events. The insert would need a condition that the coordinator checks, and 4.0 checks none.
-  - For any other event no order exists that is right: a consumer may already have the later events, so the only alternative is a 410 for each such insert, also of a write that had failed.
+- **A returning copy of a pending part** was a new change too, and followed later events of its shipment.
+  - **Fix:** Its events keep their versions as those of a salvage do, and every resolution in a serving shard ends the cursors.
+  - **The race that had kept this unbuilt:** `accept-loss` can resolve the part while such an insert is in flight, and a cursor opened between the two would miss its events. I had assumed that the insert needs a new condition. The expected head is one already, so the resolution now replaces the head, as an attach does. The writer decides for each attempt instead of each request.
+  - **Test:** `test_feed_keeps_the_order_of_a_part_that_returns_after_recover`, `test_cursor_misses_no_returning_event_beside_coordinators_of_4_0`, `ResolutionEndsTheCursorsAndTheInsertInFlight`. No test runs the race itself.
+  - **Cost:** A 410 for the shard's cursors when a pending part returns or expires. Its inserts in flight are repeated, and their first attempts go to the quarantine.
+- **Open:** Any other event that `quarantine restore` or a late node inserts into a serving shard is a new change. So is one of a pending part beside a coordinator or a writer of 4.0, or from a node without a replica of the shard.
+  - For a part that is not pending no order exists that is right: a consumer may already have the later events, so the only alternative is a 410 for each such insert, also of a write that had failed.

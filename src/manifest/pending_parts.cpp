@@ -19,6 +19,13 @@ Status CheckNoPendingPart(const Manifest& manifest, HashRange hash_range, TimeRa
   return OkStatus();
 }
 
+bool ResetsFeedAtResolution(const Topology& topology) {
+  return std::ranges::none_of(topology.GetMessage().processes(), [](const proto::Process& process) {
+    return process.role() == proto::ROLE_COORDINATOR &&
+           process.binary_version().starts_with("4.0.");
+  });
+}
+
 Decision<size_t> RecordBuilder::AddResolvedParts(const proto::ResolvePartsRequest& request) {
   const Topology& topology = *state_.GetTopology();
   RETURN_IF_ERROR(topology.CheckFeature(kPendingPartsFeature));
@@ -55,8 +62,16 @@ Decision<size_t> RecordBuilder::AddResolvedParts(const proto::ResolvePartsReques
   if (losses != manifest.GetLosses()) {
     for (const ManifestEntry& loss : losses) ToProto(loss, edit.add_losses());
   }
-  // A salvage has inserted rows with their old commit versions, below the open feed windows.
-  if (!losses.empty()) edit.set_resets_feed(true);
+  // Rows have been inserted with their old commit versions, below the open feed windows. The new
+  // head makes the inserts of further ones lose. A restoring shard has no window.
+  if (topology.FindShard(shard_id)->restoring_replica_ids().empty()) {
+    edit.set_resets_feed(true);
+    ToProto(MakeInitialHead(index_, shard_id), edit.mutable_head());
+    edit.set_head_commit_version(manifest.GetHeadCommitVersion());
+    edit.set_head_order_version(manifest.GetHeadOrderVersion());
+  } else if (!losses.empty()) {
+    edit.set_resets_feed(true);  // For the writer's CheckNoLossSince.
+  }
   return ids.size();
 }
 

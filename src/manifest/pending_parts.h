@@ -7,6 +7,7 @@
 
 #include "common/version.h"
 #include "manifest/manifest.h"
+#include "manifest/topology.h"
 
 namespace waybill {
 
@@ -17,5 +18,9 @@ inline constexpr size_t kMaxResolvedPartCount = 1000;  // Of one request.
 // Fails with kUnavailable if manifest may lack rows within both ranges. Every read and every backup
 // must pass this check.
 Status CheckNoPendingPart(const Manifest& manifest, HashRange hash_range, TimeRange time_range);
+
+// Whether the resolution of a serving shard's pending part ends its feed cursors, whichever
+// coordinator appends it. Only then may the part's events keep their commit versions.
+bool ResetsFeedAtResolution(const Topology& topology);
 
 }  // namespace waybill

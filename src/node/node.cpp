@@ -413,10 +413,11 @@ class Node::Implementation {
   }
 
   // A feed cursor would miss a row that appears below its commit version. None of this epoch can
-  // exist before restoring_shard has reported its restore.
+  // exist before restoring_shard has reported its restore, and none passes a pending part.
   RowWriter MakeRestoreWriter(const ShardState* restoring_shard = nullptr) {
     auto write_rows = [this, restoring_shard](ReinsertedRows rows) {
-      if (restoring_shard == nullptr || restoring_shard->HasRestoredQuarantine()) {
+      if ((restoring_shard == nullptr || restoring_shard->HasRestoredQuarantine()) &&
+          !CanKeepCommitVersions(*context_, rows.part_id)) {
         rows.DropEventCommitVersions();
       }
       return restore_writer_.WriteRows(std::move(rows.bytes), std::move(rows.order_versions),

@@ -23,6 +23,13 @@ bool IsReinserted(const ReinsertedParts& reinserted, const PartInfo& part) {
   return found != reinserted.end() && found->second == part;
 }
 
+bool CanKeepCommitVersions(const NodeContext& context, PartId id) {
+  return ResetsFeedAtResolution(*context.topology) &&
+         std::ranges::any_of(context.shard_states, [id](const ShardState* state) {
+           return !state->IsRetired() && state->GetManifest().GetPendingParts().contains(id);
+         });
+}
+
 Task<Status> ReinsertParts(NodeContext& context, std::vector<PartInfo> parts, HashRange hash_range,
                            RowWriter write_rows, ReinsertedParts& reinserted) {
   std::erase_if(parts, [&](const PartInfo& part) { return IsReinserted(reinserted, part); });

@@ -16,6 +16,10 @@ using ReinsertedParts = std::map<PartId, PartInfo>;
 
 bool IsReinserted(const ReinsertedParts& reinserted, const PartInfo& part);
 
+// Whether the events of part id may enter a serving shard with their old commit versions. The
+// writer checks that again, unless it has yet to learn that the shard serves.
+bool CanKeepCommitVersions(const NodeContext& context, PartId id);
+
 // Inserts the rows within hash_range of each of parts that has an intact copy here, and adds it to
 // reinserted. Skips those that reinserted has already.
 Task<Status> ReinsertParts(NodeContext& context, std::vector<PartInfo> parts, HashRange hash_range,

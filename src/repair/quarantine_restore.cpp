@@ -150,6 +150,7 @@ Task<Status> RestorePart(Runtime& runtime, const QuarantineEntry& entry,
                         co_await RunOnWorker(runtime.workers, Lane::kBackground,
                                              [salvager] { return ReadRows(*salvager); }));
     if (rows.bytes.empty()) break;
+    rows.part_id = id;
     if (is_unproven) RaiseAboveOwnEvents(rows, latest_event);
     if (options.is_selected) {
       rows.KeepRows([&](size_t, RowView row) { return options.is_selected(row); });

@@ -19,7 +19,7 @@ struct ReinsertedRows {
   std::vector<uint64_t> order_versions;  // Each row keeps its order among equal times.
   proto::ErasureEvidence erasure_evidence = proto::ERASURE_EVIDENCE_CERTAIN;
   std::vector<uint64_t> commit_versions;  // Empty unless the rows were read from a part.
-  PartId part_id;                         // Of that part, unless erasure_evidence is certain.
+  PartId part_id;                         // Of that part.
 
   size_t GetRowCount() const { return order_versions.size(); }
 

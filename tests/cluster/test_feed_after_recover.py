@@ -4,14 +4,21 @@ import json
 import os
 import signal
 
-from harness.disk_faults import flip_bit, list_part_files
+import pytest
+
+from harness.disk_faults import copy_directory, flip_bit, list_part_files
 from harness.erasure import retract_events
 from harness.etcd import erase_etcd
 from harness.events import make_event
+from harness.health import get_problems
+from harness.interrupted_recovery import interrupt_recovery
 from harness.operations import save_bulk_events
+from harness.releases import get_release_binary
 from harness.single_shard import NODE_NAMES, merge_insert_parts
+from harness.unmerged_parts import FIRST_RECORD_OFFSET
 from harness.waiting import wait_until
 from test_accepted_loss import damage_every_copy
+from test_recover_unlisted import save_unjournaled_part
 
 EVENT_COUNT = 12
 
@@ -52,6 +59,53 @@ def test_feed_keeps_the_order_of_a_shipment_after_recover(new_cluster):
     api.save_events([make_event("S1", 1, event_id="99")])
     page = api.get_response("/v1/changes", cursor=cursor, wait_ms=10_000).parse_json()
     assert [change["event"]["event_id"] for change in page["changes"]] == ["99"]
+
+
+def return_pending_part(cluster, tmp_path, coordinator_binary=None):
+    """Its only copy returns after a later event of one of its shipments.
+
+    Return its events, and a cursor from between the later event and the return.
+    """
+    events = save_unjournaled_part(cluster, tmp_path)
+    interrupt_recovery(cluster)
+    segments_directory = cluster.get_data_directory("node-0") / "segments"
+    copy_directory(segments_directory, tmp_path / "segments")
+    for path in cluster.directory.glob("*/data/segments/*.segment"):
+        os.truncate(path, FIRST_RECORD_OFFSET)
+    if coordinator_binary:
+        names = list(cluster.list_processes("coordinator"))
+        cluster.kill_processes(*names)
+        cluster.run_command("local", "start", *names, "--binary", coordinator_binary)
+    cluster.start_processes(*NODE_NAMES)
+    wait_until(lambda: "parts_unavailable" in get_problems(cluster), "the report of the part")
+    cluster.kill_processes("node-0")
+    api = cluster.get_api("node-1")
+    api.save_events([make_event(events[0]["shipment_id"], 0, status="last")])
+    cursor = api.get_response("/v1/changes", start="now").parse_json()["next_cursor"]
+    copy_directory(tmp_path / "segments", segments_directory)
+    cluster.start_processes("node-0")
+    cluster.wait_until_healthy()
+    return events, cursor
+
+
+def test_feed_keeps_the_order_of_a_part_that_returns_after_recover(new_cluster, tmp_path):
+    cluster = new_cluster
+    part_events, cursor = return_pending_part(cluster, tmp_path)
+    lines = cluster.run_command("changes").stdout.splitlines()
+    events = [json.loads(line)["event"] for line in lines]
+    shipment_id = part_events[0]["shipment_id"]
+    statuses = [event.get("status") for event in events if event["shipment_id"] == shipment_id]
+    assert statuses[-1] == "last"
+    assert len(events) == len(part_events) + 1
+    assert cluster.get_api().get_response("/v1/changes", cursor=cursor).status_code == 410
+
+
+@pytest.mark.soak
+def test_cursor_misses_no_returning_event_beside_coordinators_of_4_0(new_cluster, tmp_path):
+    cluster = new_cluster
+    events, cursor = return_pending_part(cluster, tmp_path, get_release_binary(4))
+    response = cluster.get_api().get_response("/v1/changes", cursor=cursor, limit=len(events) + 1)
+    assert len(response.parse_json()["changes"]) == len(events)
 
 
 def test_feed_has_salvaged_events_before_later_ones(new_cluster):

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "common/log.h"
+#include "manifest/pending_parts.h"
 #include "replica/write/conditional_erasures.h"
 #include "runtime/backoff.h"
 
@@ -23,6 +24,30 @@ constexpr Duration kRelayExpiry = 100ms;
 // Added to the deadline of a request whose part is in flight. A failure would only make the client
 // send rows that are about to be stored.
 constexpr Duration kInFlightTimeout = 1500ms;
+
+// Leaves a row its commit version only if no feed cursor can miss it. A restoring shard has no
+// cursor. No page passes a pending part, and its resolution ends every cursor and replaces the
+// head, so the decision holds for a part that is built on the current head.
+void DropUnsafeCommitVersions(const Topology& topology, const ShardState& state, RowBatch& batch) {
+  if (!batch.HasCommitVersions() || batch.erasure_evidence != proto::ERASURE_EVIDENCE_CERTAIN ||
+      state.IsRestoring()) {
+    return;
+  }
+  const bool resets_feed = ResetsFeedAtResolution(topology);
+  const auto& pending_parts = state.GetManifest().GetPendingParts();
+  auto match = pending_parts.end();
+  batch.DropCommitVersions([&](RowView row) {
+    if (!resets_feed) return true;
+    const auto has_row = [row](const auto& element) {
+      return element.second.visible_range.Contains(row.GetHash()) &&
+             element.second.part.time_range.Contains(row.GetTime());
+    };
+    if (match == pending_parts.end() || !has_row(*match)) {
+      match = std::ranges::find_if(pending_parts, has_row);
+    }
+    return match == pending_parts.end();
+  });
+}
 
 }  // namespace
 
@@ -218,6 +243,7 @@ GroupCommitter::SubmissionQueue GroupCommitter::TakeGroup() {
     } else if (!has_room || chain_.ContainsAnyRow(batch) || has_erasure_conflict(batch)) {
       queue_.push_back(std::move(submission));
     } else {
+      DropUnsafeCommitVersions(*context_.topology, state_, batch);
       byte_count += batch.GetByteCount();
       group.push_back(std::move(submission));
     }

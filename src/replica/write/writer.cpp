@@ -61,32 +61,6 @@ Status CheckNoLossSince(const ShardState& state, LogIndex checked_version) {
                    state.GetShardId(), checked_version);
 }
 
-// Leaves a row its commit version only if no feed cursor can miss it. A restoring shard has no
-// cursor. No page passes a pending part, and its resolution ends every cursor of a shard with
-// losses, unless a coordinator of release 4.0 appends it.
-void DropUnsafeCommitVersions(const Topology& topology, const ShardState& state, RowBatch& batch) {
-  if (state.IsRestoring()) return;
-  const auto is_release_4_0 = [](const proto::Process& process) {
-    return process.role() == proto::ROLE_COORDINATOR &&
-           process.binary_version().starts_with("4.0.");
-  };
-  const bool resets_feed = !state.GetManifest().GetLosses().empty() &&
-                           std::ranges::none_of(topology.GetMessage().processes(), is_release_4_0);
-  const auto& pending_parts = state.GetManifest().GetPendingParts();
-  auto match = pending_parts.end();
-  batch.DropCommitVersions([&](RowView row) {
-    if (!resets_feed) return true;
-    const auto has_row = [row](const auto& element) {
-      return element.second.visible_range.Contains(row.GetHash()) &&
-             element.second.part.time_range.Contains(row.GetTime());
-    };
-    if (match == pending_parts.end() || !has_row(*match)) {
-      match = std::ranges::find_if(pending_parts, has_row);
-    }
-    return match == pending_parts.end();
-  });
-}
-
 }  // namespace
 
 Writer::Writer(NodeContext& context, ShardState& state, CoordinatorSession& session,
@@ -205,9 +179,6 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
 
   if (const auto& versions = request.commit_versions(); !versions.empty()) {
     CO_RETURN_IF_ERROR(batch->KeepCommitVersions({versions.data(), size_t(versions.size())}));
-    if (request.erasure_evidence() == proto::ERASURE_EVIDENCE_CERTAIN) {
-      DropUnsafeCommitVersions(*context_.topology, state_, *batch);
-    }
   }
   batch->erasure_evidence = request.erasure_evidence();
   if (request.has_erasure_check_version() ||

@@ -44,6 +44,19 @@ TEST(PendingPartsTest, AcceptedLossBlocksOverlappingReadsUntilItIsResolved) {
   EXPECT_EQ(CheckNoPendingPart(cluster.GetManifest(), {}, {}), OkStatus());
 }
 
+// Its rows may have their old commit versions, which a cursor from after the resolution would miss.
+TEST(PendingPartsTest, ResolutionEndsTheCursorsAndTheInsertInFlight) {
+  TestCluster cluster;
+  const PartId id = LosePart(cluster).part.id;
+  const Manifest before = cluster.GetManifest();
+  ASSERT_EQ(ResolvePart(cluster, id).value(), 1);
+  const Manifest& after = cluster.GetManifest();
+  EXPECT_EQ(after.GetFeedStartVersion(), after.GetVersion());
+  EXPECT_NE(after.GetHead(), before.GetHead());
+  EXPECT_EQ(after.GetHeadCommitVersion(), before.GetHeadCommitVersion());
+  EXPECT_EQ(after.GetHeadOrderVersion(), before.GetHeadOrderVersion());
+}
+
 TEST(PendingPartsTest, RequestOfAnotherEpochResolvesNothing) {
   TestCluster cluster;
   const PartId id = LosePart(cluster).part.id;
