@@ -17,12 +17,5 @@
 - **Test:** `test_decided_erasures.py`.
 - **Cost:** One listing of the quarantine for the pending parts with erasures.
 
-## Still open
-
-- **A node of 4.0 that holds the entry** sends the erasure as it sends a committed one from a merged part. A writer that doubted them all would drop
-  acknowledged ones. `recover` could refuse such a node, but the nodes cannot register to be rolled then, and it would block every recovery of a mixed cluster.
-  `test_holder_of_4_0_stores_no_refused_erasure` expects to fail.
-- **A refused event, and then an acknowledged erasure from a slow clock,** both outside every journal, beside an absent replica. The event has the higher order
-  version and the lower commit version. So has an event that followed a refused erasure at the end of a failed chain, or in a log that was rolled back, and letting the
-  commit version decide would delete those. A margin of one chain's length would cover some runs; it has not been tried.
-  `test_refused_event_defeats_no_erasure_beside_a_slow_clock` expects to fail.
+The same tester found that [a node of 4.0 stores such an erasure](holder-of-4-0-stores-refused-erasure.md), and that
+[a refused event can defeat an acknowledged one](recover-omits-erasure-silently.md).

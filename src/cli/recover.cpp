@@ -46,6 +46,7 @@ Status RunRecover(RecoverConfig config, OutputFormat format) {
     PrintJson({{"epoch", result.epoch},
                {"part_count", result.part_count},
                {"row_count", result.row_count},
+               {"omitted_erasures", result.omitted_erasure_count},
                {"absent_nodes", result.absent_node_names},
                {"overreplicated_shards", result.overreplicated_shard_ids}});
     return OkStatus();
@@ -53,6 +54,12 @@ Status RunRecover(RecoverConfig config, OutputFormat format) {
   PrintText(fmt::format("Recovered {} in {}, in epoch {}.\n",
                         FormatCount(result.row_count, "event"),
                         FormatCount(result.part_count, "part"), result.epoch));
+  if (result.omitted_erasure_count > 0) {
+    PrintText(fmt::format(
+        "Omitted {} that would have deleted later events. Repeat any that was acknowledged; the "
+        "nodes' logs name the shipments after \"omitting an undecided erasure\".\n",
+        FormatCount(result.omitted_erasure_count, "erasure")));
+  }
   if (!result.absent_node_names.empty()) {
     PrintText(EscapeText(fmt::format("These nodes will catch up when they return, and insert any "
                                      "event that only they have: {}",

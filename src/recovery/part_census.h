@@ -49,8 +49,9 @@ class PartCensus {
   PartAccount AccountForParts() const;
   // As Manifest::GetLosses.
   std::vector<ManifestEntry> ListAcceptedLosses() const;
-  // Whether a journal lists or retires the part, or it has an intact copy.
-  bool ExplainsPart(PartId id) const { return journaled_ids_.contains(id) || HasIntactCopy(id); }
+  // Whether a journal lists or retires the part.
+  bool IsJournaled(PartId id) const { return journaled_ids_.contains(id); }
+  bool ExplainsPart(PartId id) const { return IsJournaled(id) || HasIntactCopy(id); }
   // Of the journals that overlap range.
   LogIndex FindHighestVersion(HashRange range) const;
   // The answers without the files that are not known to be intact. Those of needed_parts that are

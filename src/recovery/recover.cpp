@@ -12,9 +12,11 @@
 #include "manifest/pending_parts.h"
 #include "manifest/quorum.h"
 #include "manifest/upgrade_rules.h"
+#include "part/erasure_set.h"
 #include "recovery/epoch_writer.h"
 #include "recovery/manifest_verifier.h"
 #include "recovery/node_survey.h"
+#include "recovery/omitted_erasures.h"
 #include "recovery/replica_survey.h"
 #include "recovery/retry.h"
 #include "repair/order_restorer.h"
@@ -52,6 +54,14 @@ std::vector<std::string> ListAbsentNodes(const proto::ClusterStatusResponse& sta
     }
   }
   return names;
+}
+
+std::vector<proto::Process> ListRunningNodes(const proto::ClusterStatusResponse& status) {
+  std::vector<proto::Process> nodes;
+  for (const proto::Process& process : status.topology().processes()) {
+    if (FindNodeStatus(status, process.id()).is_up()) nodes.push_back(process);
+  }
+  return nodes;
 }
 
 // addresses may be a whole set of new control hosts. A coordinator that is removed here and still
@@ -144,8 +154,45 @@ class Recovery {
  private:
   Task<StatusOr<RecoverResult>> RebuildAndVerify(bool should_force) {
     CO_ASSIGN_OR_RETURN(RecoverResult result, co_await RebuildLog(should_force));
+    result.omitted_erasure_count = co_await ReportOmittedErasures();
     CO_RETURN_IF_ERROR(co_await VerifyParts());
     co_return result;
+  }
+
+  // Records the pending parts of plan_ that have erasures, and names them in case this run ends
+  // before it has checked them.
+  void RecordUnprovenParts() {
+    for (const auto& [shard_id, entries] : plan_.pending_parts) {
+      for (const ManifestEntry& entry : entries) {
+        if (HasErasureRows(entry.part) && entry.part.id.GetOrigin() == PartOrigin::kInsert) {
+          unproven_part_ids_.insert(entry.part.id);
+        }
+      }
+    }
+    if (unproven_part_ids_.empty()) return;
+    ReportProgress(fmt::format("these parts have erasures that may not have committed: {}",
+                               fmt::join(unproven_part_ids_, ", ")));
+  }
+
+  // Returns their number. The shards serve already, so a failure is only reported.
+  Task<uint64_t> ReportOmittedErasures() {
+    if (unproven_part_ids_.empty()) co_return 0;
+    const auto omissions = co_await FindOmittedErasures(runtime_, rpc_, running_nodes_,
+                                                        unproven_part_ids_, options_.timeout);
+    if (!omissions.ok()) {
+      ReportProgress(fmt::format(
+          "cannot tell whether an erasure was omitted ({}); run `waybill quarantine restore`, and "
+          "repeat the last acknowledged erasures if it skips any",
+          omissions.status()));
+      co_return 0;
+    }
+    uint64_t count = 0;
+    for (const OmittedErasures& omission : *omissions) {
+      ReportProgress(fmt::format("omitted {} erasures of quarantine entry {} on {}", omission.count,
+                                 omission.entry_id, omission.node_name));
+      count += omission.count;
+    }
+    co_return count;
   }
 
   Task<StatusOr<RecoverResult>> RebuildLog(bool should_force) {
@@ -170,6 +217,7 @@ class Recovery {
       }
       RemoveLostCoordinators(options_.coordinator_addresses, *message);
       const Topology topology(*std::move(message));
+      RecordUnprovenParts();
       const Status status = co_await WriteEpoch(log, topology);
       if (status.ok()) break;
       // The last request of an interrupted run may have moved the head after the inspection.
@@ -281,7 +329,25 @@ class Recovery {
       CO_RETURN_IF_ERROR((co_await CheckParts(log, /*grace_period=*/{})).status());
     }
     selected_node_names_.clear();
-    co_return co_await CheckParts(log, options_.grace_period);
+    CO_ASSIGN_OR_RETURN(proto::Topology topology, co_await CheckParts(log, options_.grace_period));
+    CO_RETURN_IF_ERROR(CheckErasureHolders());
+    co_return topology;
+  }
+
+  Status CheckErasureHolders() const {
+    if (plan_.unchecked_node_names.empty()) return OkStatus();
+    const std::string hazard = fmt::format(
+        "these nodes run release 4.0 and hold an erasure that may have been refused, with which "
+        "they would delete later events: {}",
+        fmt::join(plan_.unchecked_node_names, ", "));
+    if (!options_.allows_data_loss) {
+      return MakeError(StatusCode::kFailedPrecondition,
+                       "{}; no data was changed; restart them with this binary, and run `waybill "
+                       "recover` again, or pass --allow-data-loss",
+                       hazard);
+    }
+    ReportProgress("accepting a possible loss: " + hazard);
+    return OkStatus();
   }
 
   // Does what PlanEpoch does, for selected_node_names_.
@@ -449,6 +515,7 @@ class Recovery {
       } else if (!IsConfirmed(*status)) {
         obstacle = status->freeze_reason() + status->coordinator_error();
       } else if (!HasRestoringReplicas(status->topology())) {
+        running_nodes_ = ListRunningNodes(*status);
         co_return MakeResult(*status);
       } else if (obstacle = DescribeRestores(*status); obstacle != progress) {
         progress = obstacle;
@@ -491,6 +558,8 @@ class Recovery {
   NodeRuns node_runs_;
   std::set<std::string> selected_node_names_;  // As in SurveyOptions.
   ManifestPlan plan_;
+  std::set<PartId> unproven_part_ids_;
+  std::vector<proto::Process> running_nodes_;  // As of the end of the restores.
   proto::LogHead head_;
   bool has_started_epoch_ = false;
   uint64_t head_order_version_ = 0;

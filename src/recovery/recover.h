@@ -39,6 +39,8 @@ struct RecoverResult {
   std::vector<std::string> absent_node_names;
   // The shards that keep an extra replica, because their operation ended with the old epoch.
   std::vector<ShardId> overreplicated_shard_ids;
+  // Each covers an event with a later stamp. That is no proof of its refusal beside a wrong clock.
+  uint64_t omitted_erasure_count = 0;
 };
 
 // Returns once every shard has all of its acknowledged events again. Destroying the task at any

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "part/erasure_set.h"
 #include "recovery/copy_scanner.h"
 #include "recovery/entry_selector.h"
 #include "recovery/retry.h"
@@ -87,6 +88,16 @@ void DescribeLosses(const Topology& topology, const proto::Shard& shard, const P
   }
 }
 
+// Only release 4.1 and later ones answer with a pending_part_list, even if it is empty.
+bool HasUncheckedErasures(const proto::SurveyReplicaResponse& replica, const PartCensus& census) {
+  return !replica.has_pending_part_list() &&
+         std::ranges::any_of(replica.unlisted_parts(), [&](const proto::ManifestEntry& entry) {
+           const PartInfo part = FromProto(entry).part;
+           return HasErasureRows(part) && part.id.GetOrigin() == PartOrigin::kInsert &&
+                  !census.IsJournaled(part.id);
+         });
+}
+
 }  // namespace
 
 template <typename Request, typename Response>
@@ -132,6 +143,12 @@ Task<StatusOr<ManifestPlan>> ReplicaSurvey::PlanManifests(
     PartAccount account = census.AccountForParts();
     std::erase_if(account.damaged_unlisted_parts, is_explained);
     DescribeLosses(topology, shard, census, account, plan.losses);
+    const std::vector<proto::Process> nodes = ListRestoringNodes(topology, shard);
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      if (HasUncheckedErasures(census.GetReplicas()[index], census)) {
+        plan.unchecked_node_names.insert(nodes[index].name());
+      }
+    }
     selector.AddShard(FromProto(shard.hash_range()), census.ListIntactFiles(account.needed_parts));
     plan.accepted_losses[shard.id()] = census.ListAcceptedLosses();
     needed_parts[shard.id()] = std::move(account.needed_parts);
@@ -140,8 +157,7 @@ Task<StatusOr<ManifestPlan>> ReplicaSurvey::PlanManifests(
     // A power loss can erase the journal entry of an insert, but not its holders' copies.
     CO_ASSIGN_OR_RETURN(
         const std::vector<PartInfo> missing_parts,
-        co_await FindDamagedParts(ListRestoringNodes(topology, shard),
-                                  ListUnjournaledInserts(topology, shard, census, logs)));
+        co_await FindDamagedParts(nodes, ListUnjournaledInserts(topology, shard, census, logs)));
     if (missing_parts.empty()) continue;
     plan.losses.push_back(fmt::format(
         "shard {}: a coordinator has seen the commit of part {}, but no replica has a journal "

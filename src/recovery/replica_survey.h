@@ -23,6 +23,9 @@ struct ManifestPlan {
   EntriesByShard accepted_losses;  // Of the earlier epochs.
   // One description for each cause for which acknowledged events would, or might, be missing.
   std::vector<std::string> losses;
+  // The nodes of release 4.0 that have an insert part with erasures which no journal lists. They
+  // would store those even if the request has failed.
+  std::set<std::string> unchecked_node_names;
 };
 
 class ReplicaSurvey {

@@ -1,4 +1,4 @@
-"""The rule for unproven erasures also holds while a shard's writer runs release 4.0."""
+"""The rule for unproven erasures also holds while a writer or a holder runs release 4.0."""
 
 import concurrent.futures
 import signal
@@ -10,6 +10,7 @@ from harness.etcd import erase_etcd
 from harness.events import make_batch, make_event
 from harness.releases import get_release_binary
 from harness.single_shard import NODE_NAMES, list_entries, merge_insert_parts
+from harness.waiting import wait_until
 from test_erasure_evidence import quarantine_refused_erasure
 from test_unproven_erasures import (
     EVENTS,
@@ -42,6 +43,7 @@ def test_recover_keeps_an_erasure_that_a_writer_of_4_0_committed(new_cluster):
         signal_processes(coordinator_pids, signal.SIGCONT)
         for request in requests:
             request.result()
+    assert api.get_timeline("S1")["events"] == []
     crash_processes(cluster, pids)
     erase_etcd(cluster)
     names = [name for name in pids if not name.startswith("etcd")]
@@ -91,3 +93,66 @@ def test_writer_of_4_0_stores_no_undecided_erasure_that_covers_a_later_event(new
     cluster.start_processes(holder_name)
     cluster.run_command("recover")
     assert cluster.get_api().get_timeline("S1")["events"] == EVENTS
+
+
+def leave_refused_erasure_on_4_0(cluster):
+    """Return the name of the node of 4.0 whose quarantine has it."""
+    cluster.bring_up("--shards", 1)
+    holder_name, _ = write_around_refused_erasure(cluster, signal.SIGKILL)
+    cluster.run_command("local", "start", holder_name, "--binary", get_release_binary(4))
+    cluster.wait_until_healthy()
+    wait_until(lambda: list_entries(cluster), "a quarantine entry")
+    return holder_name
+
+
+def upgrade_node(cluster, name):
+    cluster.run_command("local", "stop", name)
+    cluster.run_command("local", "start", name, "--binary", BINARY_PATH)
+
+
+def test_holder_of_4_0_stores_no_refused_erasure(new_cluster):
+    cluster = new_cluster
+    holder_name = leave_refused_erasure_on_4_0(cluster)
+    erase_etcd(cluster)
+    error = cluster.run_command("recover", expected_exit_code=1).stderr
+    assert f"would delete later events: {holder_name};" in error
+    upgrade_node(cluster, holder_name)
+    cluster.run_command("recover")
+    assert cluster.get_api().get_timeline("S1")["events"] == EVENTS
+
+
+def test_quarantine_restore_refuses_an_erasure_on_a_holder_of_4_0(new_cluster):
+    cluster = new_cluster
+    holder_name = leave_refused_erasure_on_4_0(cluster)
+    api = cluster.get_api()
+    result = cluster.run_command("quarantine", "restore", expected_exit_code=None)
+    assert api.get_timeline("S1")["events"] == EVENTS
+    assert result.returncode == 1
+    assert "upgrade this node" in result.stderr
+    upgrade_node(cluster, holder_name)
+    cluster.wait_until_healthy()
+    assert "Skipped 1 erasure" in cluster.run_command("quarantine", "restore").stdout
+    assert api.get_timeline("S1")["events"] == EVENTS
+
+
+def test_holder_of_4_0_restores_a_refused_event_beside_a_committed_erasure(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1)
+    erase_shipments(cluster.get_api(), ["OTHER"], to=TO_TIME)
+    time.sleep(2)  # The replicas journal it.
+    holder_name = get_writer_name(cluster)
+    other_names = sorted({*NODE_NAMES} - {holder_name})
+    with cluster.pause_processes(*other_names):
+        cluster.get_api(holder_name).post_events(EVENTS).parse_error(503)
+        cluster.kill_processes(*NODE_NAMES)
+    cluster.start_processes(*other_names)
+    api = cluster.get_api(other_names[0])
+    api.save_events(make_batch(1))
+    cluster.run_command("local", "start", holder_name, "--binary", get_release_binary(4))
+    cluster.wait_until_healthy()
+    wait_until(lambda: list_entries(cluster), "a quarantine entry")
+    cluster.run_command("quarantine", "restore")
+    assert api.get_timeline("S1")["events"] == EVENTS
+    erase_etcd(cluster)
+    cluster.run_command("recover")
+    assert api.get_timeline("S1")["events"] == EVENTS

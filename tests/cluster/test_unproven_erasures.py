@@ -87,7 +87,34 @@ def recover_from_crash(cluster, absent_names=()):
     erase_etcd(cluster)
     names = cluster.list_processes().keys() - cluster.get_pids().keys()
     cluster.start_processes(*names - {*absent_names})
-    cluster.run_command("recover", *["--allow-absent"] * bool(absent_names))
+    return cluster.run_command("recover", *["--allow-absent"] * bool(absent_names)).stdout
+
+
+def erase_after_refused_events(cluster):
+    """Crash after an erasure from a slow clock. Return its holders."""
+    cluster.get_api().save_events(EVENTS[:5])
+    cluster.wait_until_healthy()
+    time.sleep(1)
+    writer_name = get_writer_name(cluster)
+    other_names = sorted({*NODE_NAMES} - {writer_name})
+    with cluster.pause_processes(*other_names):
+        cluster.get_api(writer_name).post_events(EVENTS[5:]).parse_error(503)
+        cluster.kill_processes(*NODE_NAMES)
+    cluster.start_processes(other_names[0])
+    cluster.run_command("local", "start", other_names[1], environment=make_clock_environment(-30))
+    api, pids = cluster.get_api(other_names[0]), cluster.get_pids()
+    api.get_timeline("S1")
+    time.sleep(3)  # The median becomes the slow clock's time.
+    erase_shipments(api, ["S1"], to=TO_TIME)
+    crash_processes(cluster, pids)
+    return other_names
+
+
+def test_recover_reports_an_erasure_that_it_omits_beside_a_slow_clock(cluster):
+    other_names = erase_after_refused_events(cluster)
+    output = recover_from_crash(cluster, other_names[1:])
+    timeline = cluster.get_api(other_names[0]).get_timeline("S1")["events"]
+    assert ("Omitted 1 erasure" in output) == bool(timeline)
 
 
 def test_restart_of_the_cluster_commits_no_refused_erasure(cluster):

@@ -7,6 +7,9 @@
 #include "cli/client/job_polling.h"
 #include "cli/client/json_members.h"
 #include "cli/client/json_requests.h"
+#include "common/ids.h"
+#include "event/erasure.h"
+#include "event/timestamp.h"
 #include "process/run_task.h"
 
 namespace waybill {
@@ -87,14 +90,56 @@ Task<StatusOr<Json>> InspectEntries(Runtime& runtime, const QuarantineOptions& o
 
 bool HasFailed(const Json& entry) { return HasString(entry, "failure"); }
 
+bool IsInsertPart(const Json& entry) {
+  const std::optional<PartId> id = ParsePartId(FormatCell(entry, "part"));
+  return id && id->GetOrigin() == PartOrigin::kInsert;
+}
+
+// Release 4.0 stores the erasures of an insert part even if their request has failed.
+Task<StatusOr<std::set<std::string>>> ListUncheckedNodes(HttpClient& client) {
+  CO_ASSIGN_OR_RETURN(const Json upgrade, co_await FetchJson(client, {.target = "/v1/upgrade"}));
+  std::set<std::string> names;
+  if (!kErasureFeature.IsEnabledIn(GetCount(upgrade, "cluster_version"))) co_return names;
+  for (const Json& process : GetArray(upgrade, "processes")) {
+    if (FormatCell(process, "binary_version").starts_with("4.0.")) {
+      names.insert(FormatCell(process, "name"));
+    }
+  }
+  co_return names;
+}
+
+// Sets the failure of entry if it has erasures.
+Task<> RefuseErasures(Runtime& runtime, HttpClient& client, Json& entry) {
+  Json inspection = entry;
+  co_await SalvageEntry(runtime, client, "/v1/quarantine/inspect", {}, inspection);
+  const Json footer = inspection.value("footer", Json());
+  if (!footer.is_object()) {
+    if (HasFailed(inspection)) entry["failure"] = inspection["failure"];
+  } else if (FormatCell(footer, "last_event_time") == FormatTimestamp(kErasureTime)) {
+    entry["failure"] = fmt::format(
+        "entry {} has an erasure that may have been refused, with which release 4.0 would delete "
+        "later events; upgrade this node, and repeat the restore",
+        FormatCell(entry, "id"));
+  }
+}
+
 Task<StatusOr<Json>> RestoreEntries(Runtime& runtime, const QuarantineOptions& options) {
   CO_ASSIGN_OR_RETURN(const auto client, CreateClient(runtime, options.connection));
   CO_ASSIGN_OR_RETURN(Json report, co_await SelectEntries(*client, options));
+  std::set<std::string> unchecked_names;
+  if (std::any_of(report["entries"].begin(), report["entries"].end(), IsInsertPart)) {
+    CO_ASSIGN_OR_RETURN(unchecked_names, co_await ListUncheckedNodes(*client));
+  }
   // Entries with one id have the same bytes, so one copy suffices.
   std::set<std::string> restored_ids;
   for (Json& entry : std::exchange(report["entries"], Json::array())) {
     if (restored_ids.contains(FormatCell(entry, "id"))) continue;
-    co_await SalvageEntry(runtime, *client, "/v1/quarantine/restore", options, entry);
+    if (IsInsertPart(entry) && unchecked_names.contains(FormatCell(entry, "node"))) {
+      co_await RefuseErasures(runtime, *client, entry);
+    }
+    if (!HasFailed(entry)) {
+      co_await SalvageEntry(runtime, *client, "/v1/quarantine/restore", options, entry);
+    }
     if (!HasFailed(entry)) restored_ids.insert(FormatCell(entry, "id"));
     report["entries"].push_back(entry);
   }

@@ -1,0 +1,24 @@
+# A node of 4.0 stored a refused erasure
+
+- **Found:** By an independent model tester, in the [rule for unproven erasures](../unproven-erasures.md).
+- **Symptom:** An erasure got a 503, and five more events were acknowledged. While its only holder ran 4.0, `recover` and `quarantine restore` each left 0 of 10.
+- **Cause:** Release 4.0 sends the erasures of its quarantine as committed ones.
+- **Fix:** Both commands refuse to have such a node do that, and name it.
+  - `recover` refuses before it writes the log, if a replica of 4.0 has an insert part with erasures that no journal lists. The objection had been that
+    nodes cannot be rolled without a log. But a restart with the new binary needs no registration.
+  - `quarantine restore` inspects each insert part on a node of 4.0 first, and skips those with erasures. The check was first in the gateway, but the
+    command may be talking to the holder itself.
+- **Test:** `test_holder_of_4_0_stores_no_refused_erasure`, `test_quarantine_restore_refuses_an_erasure_on_a_holder_of_4_0`. The control is
+  `test_holder_of_4_0_restores_a_refused_event_beside_a_committed_erasure`.
+- **Cost:** Such a recovery waits for a restart of that node, or for `--allow-data-loss`. An acknowledged erasure of the last second before the loss has the same effect.
+
+## Still open
+
+No command of 4.1 is involved when a node of 4.0 returns after a recovery, or repeats its undecided parts after a restart of all coordinators.
+`test_late_holder_of_4_0_stores_no_refused_erasure` expects to fail. The commands also miss an entry without a readable footer, and `recover` one of an earlier epoch.
+
+A writer of 4.1 could treat the erasures of such a sender as undecided. That was rejected by reasoning:
+
+- The holder of a refused part is usually the shard's preferred writer, and then stores it without asking anyone.
+- Release 4.0 sends up to 256 KiB of erasures in one request, and the writer's check is sized for 64. A request that always times out would keep the shard from serving.
+- That sender raises no erasure above the events of its own chain, so the writer would [omit acknowledged ones](unproven-erasures-beside-4-0.md).

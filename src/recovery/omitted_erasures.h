@@ -1,0 +1,28 @@
+// Finds the erasures that a recovery has omitted without proof that their requests failed.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "proto/topology.pb.h"
+#include "rpc/rpc_client.h"
+
+namespace waybill {
+
+struct OmittedErasures {
+  std::string node_name;
+  std::string entry_id;  // In its quarantine.
+  uint64_t count = 0;
+};
+
+// part_ids are insert parts with erasures that may have committed, and their shard serves again.
+// Restores one quarantine entry of each once more, which changes nothing, and so learns what the
+// writer omits. Skips the parts that one of nodes has decided, and those without an entry.
+Task<StatusOr<std::vector<OmittedErasures>>> FindOmittedErasures(Runtime& runtime, RpcClient& rpc,
+                                                                 std::vector<proto::Process> nodes,
+                                                                 std::set<PartId> part_ids,
+                                                                 Duration timeout);
+
+}  // namespace waybill
