@@ -83,6 +83,17 @@ I first held this undecidable too: the file may be a rotation that a process of 
 | Read it only if it appears together with a rotation of the live file | logrotate rotates both logs together. |
 | Remember the name as another log's | A wrong guess would skip later rotations. |
 | Read such names once this log has had one | Built, and reverted. The evidence was the inode or the first record of a file that was live, or a compressed file with such a name. A log that was empty or absent has none, and a tester showed its own rotations skipped with exit code 0. |
-| **Read them** | Chosen. It stores real events, which are duplicates if their own command has the same flags. |
+| Read them | It stores real events, but with this log's mapping and time zone, and nothing undoes that. |
+| Withhold them, with a gap for every file in every run | Not built. A command beside another writer would never exit with 0. |
+| **Read such names once this log has had one, and report each withheld file that may be a rotation** | Chosen. |
 
-The reverted code is the commit "Read numbered files only once the followed log has had such a name". Making every withheld file a gap is untried.
+The reverted code is the commit "Read numbered files only once the followed log has had such a name". It reported only the first withheld file, and took that for a proof of another log.
+Now the checkpoint has the inode and the first text of each withheld name. Another file under that name is a new gap, unless this log has been seen to rotate to other names.
+
+The evidence is one of these, and the checkpoint keeps the result:
+
+- A file with such a name is compressed, or has the inode or the first whole record of a file that was live.
+- The live file is empty after a stop, and was truncated within a second of that file's last write.
+- A file of this log is missing, and such a name is new. The missing file may be the oldest of several rotations. This and equal first records can still admit another writer's log.
+
+With logrotate in 36 configurations, four runs each and up to three rotations in each stop, no event was lost or foreign. The only gaps were one in each of the six configurations with another writer.

@@ -1,8 +1,10 @@
-# `--follow` reads another writer's `scans.2.log`
+# `--follow` read another writer's `scans.2.log`
 
-Found by an independent model tester. Open.
+Found by an independent model tester.
 
-- **Symptom.** Its events are stored with the mapping and the time zone of `scans.log`. Release 4.0 did not read such names.
-- **Cause.** A number before the extension counts as a rotation by the name alone.
-- **Failed fix.** It counted only once a file of this log had had such a name. Another tester showed that this skipped the log's own rotations silently, so it is reverted. See [followed-file-identity.md](../followed-file-identity.md).
-- **Tests.** The expected failure `test_numbered_log_of_another_writer_is_not_read`, and `test_first_numbered_rotation_of_an_empty_file_is_read` for the fix's loss.
+- **Symptom.** Its events were stored with the mapping and the time zone of `scans.log`. Release 4.0 did not read such names.
+- **Cause.** A number before the extension counted as a rotation by the name alone.
+- **Failed fix.** It counted only once a file of this log had had such a name. Another tester showed that this skipped the log's own rotations silently.
+- **Fix.** The same rule with more evidence, and each withheld file that may be a rotation is a gap. See [followed-file-identity.md](../followed-file-identity.md).
+- **Cost.** Two optional members in a checkpoint. Each name of another writer is one gap. So is a numbered rotation of a log in which the command has never seen a record, until one has evidence.
+- **Tests.** `test_numbered_log_of_another_writer_is_not_read`, `NumberedLogOfAnotherWriterIsOneGap`, `EachNumberedRotationWithoutEvidenceIsAGapUntilOneHasIt`, and `test_first_numbered_rotation_of_an_empty_file_is_read` for the first fix's loss.

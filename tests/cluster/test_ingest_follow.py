@@ -91,6 +91,17 @@ def test_first_numbered_rotation_of_an_empty_file_is_read(api, log):
         stop_command(command)
 
 
+def test_numbered_log_of_another_writer_is_not_read(api, log):
+    events, other_event = make_timeline(1), make_event(make_shipment_id())
+    with log.follow_file() as command:
+        log.path.with_name("scans.2.log").write_text(encode_ndjson([other_event]))
+        log.append_text(encode_ndjson(events))
+        wait_for_timeline(api, command, events)
+        wait_until(lambda: "scans.2.log is not read" in command.read_stderr(), "the gap")
+        stop_command(command, expected_exit_code=1)
+    assert api.get_timeline(other_event["shipment_id"])["events"] == []
+
+
 def test_unterminated_line_of_a_closed_file_precedes_the_next_file(api, log):
     shipment_id = make_shipment_id()
     events = [make_event(shipment_id, 0, status=str(index)) for index in range(3)]

@@ -114,18 +114,6 @@ def test_unterminated_line_of_an_open_file_precedes_the_next_file(api, tmp_path)
         assert api.get_timeline(shipment_id)["events"] == events
 
 
-@mark_known_issue("it looks like a rotation that a process of this log still has open")
-def test_numbered_log_of_another_writer_is_not_read(api, tmp_path):
-    log, events, [other_event] = Log(tmp_path, api.url), make_timeline(1), make_batch(1)
-    with log.follow_file() as command:
-        (tmp_path / "scans.2.log").write_text(encode_ndjson([other_event]))
-        log.append_text(encode_ndjson(events))
-        wait_for_timeline(api, command, events)
-        stop_command(command)
-    with expect_known_issue():
-        assert api.get_timeline(other_event["shipment_id"])["events"] == []
-
-
 @mark_known_issue("until its source acts, a clone looks like the replacement of a lost cluster")
 def test_erasure_of_a_clone_removes_no_event_from_a_restore(cluster, tmp_path):
     directory, events = tmp_path / "backups", make_batch(2)

@@ -88,6 +88,25 @@ Json FormatFile(const FollowedFile& file) {
           {"stamp", file.stamp}};
 }
 
+RotationNaming ParseNaming(const Json& document) {
+  RotationNaming naming{.has_inner_numbers = document.value("inner_numbers", false)};
+  for (const Json& entry : document.value("withheld_files", Json::array())) {
+    naming.withheld_files[entry.at("name")] = {{entry.at("inode"), entry.at("generation")},
+                                               ParsePrefix(entry.at("seen_text"))};
+  }
+  return naming;
+}
+
+void FormatNaming(const RotationNaming& naming, Json& document) {
+  document["inner_numbers"] = naming.has_inner_numbers;
+  for (const auto& [name, file] : naming.withheld_files) {
+    document["withheld_files"].push_back({{"name", name},
+                                          {"inode", file.id.inode},
+                                          {"generation", file.id.generation},
+                                          {"seen_text", FormatPrefix(file.seen_text)}});
+  }
+}
+
 void ParseOldPositions(const Json& document, FollowCheckpoint& checkpoint) {
   for (const Json& entry : document.at("positions")) {
     FollowPosition position = ParsePosition(entry);
@@ -148,6 +167,7 @@ StatusOr<FollowCheckpoint> ReadFollowCheckpoint(const std::string& path) {
       }
       for (const Json& entry : document.at("files")) checkpoint.files.push_back(ParseFile(entry));
       checkpoint.last_position = ParsePosition(document.at("last_position"));
+      checkpoint.naming = ParseNaming(document);
       return checkpoint;
     }
     cause = fmt::format("its version is {}, not {}", document.at("version").dump(), kFormatVersion);
@@ -166,6 +186,7 @@ Status WriteFollowCheckpoint(const std::string& path, const FollowCheckpoint& ch
                    {"files", Json::array()},
                    {"last_position", FormatPosition(checkpoint.last_position)}};
   for (const FollowedFile& file : checkpoint.files) document["files"].push_back(FormatFile(file));
+  FormatNaming(checkpoint.naming, document);
   FormatOldPositions(checkpoint, document);
   return ReplaceFile(path, document.dump(2) + '\n', Durability::kSynced);
 }

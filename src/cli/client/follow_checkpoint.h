@@ -1,6 +1,7 @@
 // What `waybill ingest --follow` has sent and has yet to send, and its file.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -57,10 +58,28 @@ struct FollowedFile {
   uint64_t stamp = 0;  // Of a finished file, which is not read again while it has this stamp.
 };
 
+// A file such as scans.2.log that is not read, as it was when its name was last examined.
+struct WithheldFile {
+  bool operator==(const WithheldFile&) const = default;
+
+  LogFileId id;
+  LogPrefix seen_text;
+};
+
+// What the earlier rotations have shown about the names of the rotated files.
+struct RotationNaming {
+  bool operator==(const RotationNaming&) const = default;
+
+  // Whether a rotation has had a name such as scans.2.log. Until then, it may be another log's.
+  bool has_inner_numbers = false;
+  std::map<std::string, WithheldFile> withheld_files;  // By name. Each name has had a gap.
+};
+
 struct FollowCheckpoint {
   std::string file_name;  // Without its directory, which may be mounted elsewhere next time.
   std::vector<FollowedFile> files;
-  FollowPosition last_position;      // Its format and header apply to a new file that has none.
+  FollowPosition last_position;  // Its format and header apply to a new file that has none.
+  RotationNaming naming;
   bool is_from_old_release = false;  // 4.0 has written it.
 
   bool operator==(const FollowCheckpoint&) const = default;

@@ -1,6 +1,7 @@
 #include "cli/client/log_directory.h"
 
 #include <absl/strings/ascii.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -27,6 +28,14 @@ bool HasRecord(std::string_view head) {
   return head.starts_with('{') ||
          head.find_first_not_of("\r\n", head.find_first_of("\r\n")) != std::string_view::npos;
 }
+
+// Whether text has the line end of a record, which a file of another writer would not start with.
+bool HasWholeRecord(std::string_view text) {
+  const size_t line_end = text.find_last_of("\r\n");
+  return line_end != std::string_view::npos && HasRecord(text.substr(0, line_end));
+}
+
+std::string GetFileName(const std::string& path) { return std::filesystem::path(path).filename(); }
 
 // shred writes random bytes, of which one in nine is a control character and half are not ASCII, or
 // repeats three bytes. No UTF-8 log with a whole line looks like either.
@@ -97,6 +106,7 @@ StatusOr<std::vector<std::string>> LogDirectory::RestoreFiles(const FollowCheckp
   for (const FollowedFile& file : checkpoint.files) {
     files_.push_back(std::make_shared<TrackedFile>(TrackedFile{file}));
   }
+  naming_ = checkpoint.naming;
   std::vector<std::string> gaps;
   if (checkpoint.is_from_old_release) {
     RETURN_IF_ERROR(RestoreCompressedFiles());
@@ -209,6 +219,7 @@ StatusOr<bool> LogDirectory::ScanFiles() {
   RETURN_IF_ERROR(OpenLiveFile());
   RETURN_IF_ERROR(UpdateOpenFiles());
   ASSIGN_OR_RETURN(const std::vector<ListedFile> listing, ListRotatedFiles(path_));
+  RETURN_IF_ERROR(DetectInnerNumbers(listing));
   RETURN_IF_ERROR(OpenRotatedFiles(listing));
   ASSIGN_OR_RETURN(const std::vector<ListedFile> second_listing, ListRotatedFiles(path_));
   const auto is_same_entry = [](const ListedFile& left, const ListedFile& right) {
@@ -330,7 +341,12 @@ Status LogDirectory::OpenRotatedFiles(const std::vector<ListedFile>& listing) {
   const auto old_versions = std::exchange(finished_versions_, {});
   const auto old_outputs = std::exchange(compressor_outputs_, {});
   present_stamps_.clear();
-  for (const auto& [path, status, has_suffix_name] : listing) {
+  unreported_files_.clear();
+  for (const ListedFile& listed : listing) {
+    const std::string& path = listed.path;
+    const struct stat& status = listed.status;
+    const bool is_withheld = listed.has_inner_number && !naming_.has_inner_numbers;
+    if (is_withheld && IsReportedVersion(listed)) continue;
     if (const SharedTrackedFile tracked = FindOpenFile(status)) {
       if (tracked != live_file_) tracked->path = path;
       continue;
@@ -357,11 +373,122 @@ Status LogDirectory::OpenRotatedFiles(const std::vector<ListedFile>& listing) {
     if (finished_stamps.contains(stamp)) {
       finished_versions_[GetLogFileVersion(file->GetStatus())] = stamp;
       present_stamps_.insert(stamp);
+    } else if (is_withheld) {
+      RETURN_IF_ERROR(WithholdFile(*file, path));
     } else {
       RETURN_IF_ERROR(AddRotatedFile(*std::move(file), path));
     }
   }
   return OkStatus();
+}
+
+Status LogDirectory::DetectInnerNumbers(const std::vector<ListedFile>& listing) {
+  for (const ListedFile& listed : listing) {
+    if (naming_.has_inner_numbers) break;
+    if (!listed.has_inner_number) continue;
+    // No writer's live log is compressed.
+    naming_.has_inner_numbers = RemoveCompressionExtension(listed.path) != listed.path ||
+                                FindOpenFile(listed.status) != nullptr;
+    if (naming_.has_inner_numbers || IsReportedVersion(listed) ||
+        finished_versions_.contains(GetLogFileVersion(listed.status))) {
+      continue;
+    }
+    ASSIGN_OR_RETURN(const std::optional<LogFile> file, OpenIfPresent(listed.path));
+    naming_.has_inner_numbers = file && IsFromLiveFile(*file, listed.path);
+  }
+  if (naming_.has_inner_numbers) naming_.withheld_files.clear();
+  return OkStatus();
+}
+
+bool LogDirectory::IsFromLiveFile(const LogFile& file, const std::string& path) const {
+  const LogFileId id = file.ReadId();
+  const std::string_view head = file.GetHead();
+  // A copy of lines that were all written during a stop shows only in the truncation that follows
+  // it.
+  const auto precedes_truncation = [&](const TrackedFile& tracked) {
+    if (!tracked.IsMissing() || !live_file_ || live_file_->id != tracked.id ||
+        live_file_->file->GetSize() > 0 || head.empty() ||
+        naming_.withheld_files.contains(GetFileName(path))) {
+      return false;
+    }
+    const absl::Duration delay =
+        GetModificationTime(live_file_->file->GetStatus()) - GetModificationTime(file.GetStatus());
+    return delay >= absl::ZeroDuration() && delay <= absl::Seconds(1);
+  };
+  return std::ranges::any_of(files_, [&](const SharedTrackedFile& tracked) {
+    if (!tracked->was_live) return false;
+    const LogPrefix& text = tracked->seen_text;
+    // A copy may be unfinished.
+    return tracked->id == id || precedes_truncation(*tracked) ||
+           (text.MatchesHead(head) && HasWholeRecord(head.substr(0, text.size))) ||
+           (tracked->head.starts_with(head) && HasWholeRecord(head));
+  });
+}
+
+bool LogDirectory::IsReportedVersion(const ListedFile& listed) const {
+  const auto entry = reported_versions_.find(listed.path);
+  return entry != reported_versions_.end() && entry->second == GetLogFileVersion(listed.status);
+}
+
+Status LogDirectory::WithholdFile(const LogFile& file, const std::string& path) {
+  const LogPrefix text = MakeLogPrefix(file.GetSize(), file.GetHead(), file.GetTail());
+  // The live file has all of its text, as at the start of a copy.
+  if (text.size == 0 ||
+      (live_file_ && text.size < LogPrefix::kHeadSize && text.MatchesHead(live_file_->head))) {
+    return OkStatus();
+  }
+  const LogFileId id = file.ReadId();
+  const LogFileVersion version = GetLogFileVersion(file.GetStatus());
+  const auto reported = naming_.withheld_files.find(GetFileName(path));
+  if (reported != naming_.withheld_files.end() && reported->second.id == id) {
+    ASSIGN_OR_RETURN(const bool is_same_file, file.HasEnds(reported->second.seen_text));
+    if (is_same_file) {
+      reported_versions_[path] = version;
+      return OkStatus();
+    }
+  }
+  unreported_files_.push_back({path, version, {id, ComputeStableText(file, file.GetHead())}});
+  return OkStatus();
+}
+
+bool LogDirectory::AcceptWithheldFiles() {
+  const auto is_new = [&](const UnreportedFile& unreported) {
+    return !naming_.withheld_files.contains(GetFileName(unreported.path)) &&
+           std::ranges::count(files_, unreported.file.id, &TrackedFile::id) == 0;
+  };
+  if (std::ranges::none_of(unreported_files_, is_new)) return false;
+  naming_.has_inner_numbers = true;
+  return true;
+}
+
+std::vector<std::string> LogDirectory::ReportWithheldFiles() {
+  constexpr size_t kMaxWithheldCount = 1024;  // Each process may have a name of its own.
+  if (naming_.withheld_files.size() > kMaxWithheldCount && !unreported_files_.empty()) {
+    std::erase_if(reported_versions_,
+                  [](const auto& entry) { return access(entry.first.c_str(), F_OK) != 0; });
+    std::set<std::string> names;
+    for (const auto& [path, version] : reported_versions_) names.insert(GetFileName(path));
+    std::erase_if(naming_.withheld_files,
+                  [&](const auto& entry) { return !names.contains(entry.first); });
+  }
+  // If this log rotates to other names, a new file under a reported name is the other log's
+  // rotation.
+  const bool has_rotated = std::ranges::any_of(files_, [&](const SharedTrackedFile& file) {
+    return file->was_live && file != live_file_ && (file->file || file->stamp != 0);
+  });
+  std::vector<std::string> gaps;
+  for (const auto& [path, version, file] : std::exchange(unreported_files_, {})) {
+    const bool is_new_name =
+        naming_.withheld_files.insert_or_assign(GetFileName(path), file).second;
+    reported_versions_[path] = version;
+    if (!is_new_name && has_rotated) continue;
+    gaps.push_back(fmt::format(
+        "{}: {} is not read, because no rotation of this log has had such a name; if it is one, "
+        "and not another writer's log, ingest that file",
+        path_, path));
+    for (const SharedTrackedFile& tracked : files_) tracked->follows_gap |= !tracked->is_finished;
+  }
+  return gaps;
 }
 
 SharedTrackedFile LogDirectory::FindOpenFile(const struct stat& status) const {

@@ -70,6 +70,14 @@ class LogDirectory {
   StatusOr<bool> ScanFiles();
   bool HasNewLiveFile() const;
 
+  // A scan withholds the files with an inner number until one of them proves to be a rotation. Call
+  // this if a file is missing, whose successors they may be. Returns whether the next scan opens
+  // them.
+  bool AcceptWithheldFiles();
+  // Returns a gap for each withheld file that may be a rotation, and has not had one.
+  std::vector<std::string> ReportWithheldFiles();
+
+  const RotationNaming& GetNaming() const { return naming_; }
   const std::string& GetPath() const { return path_; }
   std::vector<SharedTrackedFile>& GetFiles() { return files_; }
   const std::vector<SharedTrackedFile>& GetFiles() const { return files_; }
@@ -83,6 +91,12 @@ class LogDirectory {
                       std::chrono::seconds duration) const;
 
  private:
+  struct UnreportedFile {
+    std::string path;
+    LogFileVersion version;
+    WithheldFile file;
+  };
+
   Status SkipFile(const LogFile& file);
   Status AddFile(LogFile file, std::string path);
   Status AddRotatedFile(LogFile file, std::string path);
@@ -91,6 +105,12 @@ class LogDirectory {
   Status UpdateOpenFiles();
   Status OpenLiveFile();
   Status OpenRotatedFiles(const std::vector<ListedFile>& listing);
+  // Sets has_inner_numbers if a file in listing proves it.
+  Status DetectInnerNumbers(const std::vector<ListedFile>& listing);
+  bool IsFromLiveFile(const LogFile& file, const std::string& path) const;
+  // Whether listed is withheld, and is unchanged since a scan has found its gap reported.
+  bool IsReportedVersion(const ListedFile& listed) const;
+  Status WithholdFile(const LogFile& file, const std::string& path);
   SharedTrackedFile FindOpenFile(const struct stat& status) const;
   Status RestoreCompressedFiles();
   Status SkipFilesUnknownToOldRelease();
@@ -102,6 +122,9 @@ class LogDirectory {
   SharedTrackedFile live_file_;
   std::map<LogFileVersion, uint64_t> finished_versions_;  // Their stamps.
   std::set<uint64_t> present_stamps_;
+  RotationNaming naming_;
+  std::vector<UnreportedFile> unreported_files_;  // Those that the last scan has withheld.
+  std::map<std::string, LogFileVersion> reported_versions_;  // By path.
   // The compressed files whose input still exists, and when a scan has first seen that version.
   std::map<LogFileVersion, FollowEnvironment::Time> compressor_outputs_;
 };

@@ -54,6 +54,12 @@ bool IsOlderTag(const std::string& tag, const std::string& other_tag) {
   return tag.size() != other_tag.size() ? tag.size() > other_tag.size() : tag > other_tag;
 }
 
+// A process id has up to seven digits, and a date with its century has eight.
+bool IsNumberTag(const std::string& tag) {
+  static const std::regex kNumberPattern(R"(\.[0-9]{1,7})");
+  return std::regex_match(tag, kNumberPattern);
+}
+
 StatusOr<std::vector<ListedFile>> ListFiles(const path& followed_path, bool lists_other_names) {
   std::vector<std::pair<std::string, ListedFile>> tagged_files;
   const std::vector<path> names = ListLinkTargets(followed_path);
@@ -71,6 +77,8 @@ StatusOr<std::vector<ListedFile>> ListFiles(const path& followed_path, bool list
       if (lists_other_names ? std::ranges::any_of(names, is_rotation_of) : !tag) continue;
       ListedFile file{directory / entry->d_name};
       file.has_suffix_name = file.path.starts_with(followed_path.string());
+      file.has_inner_number = tag && IsNumberTag(*tag) &&
+                              !std::string_view(entry->d_name).starts_with(live_name.string());
       if (stat(file.path.c_str(), &file.status) != 0 || !S_ISREG(file.status.st_mode)) continue;
       tagged_files.emplace_back(tag.value_or(""), std::move(file));
     }

@@ -13,7 +13,8 @@ namespace waybill {
 struct ListedFile {
   std::string path;
   struct stat status{};
-  bool has_suffix_name = false;  // It is the followed path with a suffix. 4.0 lists only those.
+  bool has_suffix_name = false;   // It is the followed path with a suffix. 4.0 lists only those.
+  bool has_inner_number = false;  // As scans.2.log, which may also be another writer's log.
 };
 
 // Returns the regular files beside path, and beside each target if it is a symbolic link, whose

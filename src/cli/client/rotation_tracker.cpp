@@ -56,7 +56,8 @@ Status RotationTracker::Resume(const FollowCheckpoint& checkpoint) {
 
 FollowCheckpoint RotationTracker::MakeCheckpoint() const {
   FollowCheckpoint checkpoint{.file_name = std::filesystem::path(directory_.GetPath()).filename(),
-                              .last_position = last_position_};
+                              .last_position = last_position_,
+                              .naming = directory_.GetNaming()};
   for (const SharedTrackedFile& file : directory_.GetFiles()) {
     checkpoint.files.push_back(static_cast<const FollowedFile&>(*file));
   }
@@ -84,6 +85,7 @@ StatusOr<std::optional<RotationTracker::Selection>> RotationTracker::SelectFile(
     wait_cause_ = directory_.GetPath() + ": a rotated file is being compressed";
     return std::nullopt;
   }
+  for (std::string& gap : directory_.ReportWithheldFiles()) gaps_.push_back(std::move(gap));
   for (const SharedTrackedFile& tracked : ListOpenRotatedFiles()) {
     const bool is_complete = IsComplete(*tracked);
     Selection selection{.tracked = tracked,
@@ -315,6 +317,8 @@ StatusOr<bool> RotationTracker::AccountForMissingFiles() {
       missing->seen_text = {};
     } else if (has_compressor) {
       is_accounted = false;
+    } else if (directory_.AcceptWithheldFiles()) {
+      return false;
     } else if (live) {  // Otherwise the file system may not be mounted yet.
       ReportGap(*missing);
     }

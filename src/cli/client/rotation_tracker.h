@@ -59,7 +59,7 @@ class RotationTracker {
   // Moves the file's position to the greatest one that its text proves. Returns false, without an
   // effect, if the file has changed meanwhile.
   StatusOr<bool> VerifyPosition(const Selection& selection);
-  // Returns false if it must wait for a compressor.
+  // Returns false if it must wait for a compressor, or for the next scan.
   StatusOr<bool> AccountForMissingFiles();
   StatusOr<bool> HasTextOf(const TrackedFile& tracked, const TrackedFile& missing) const;
   void ReportGap(TrackedFile& missing);

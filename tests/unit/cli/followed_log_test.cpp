@@ -212,6 +212,41 @@ TEST_F(FollowedLogTest, OldCheckpointSkipsOnlyTheOlderFilesWithANewName) {
   EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":0}", "{\"a\":3}", HasSubstr("no rotated copy")));
 }
 
+TEST_F(FollowedLogTest, NumberedLogOfAnotherWriterIsOneGap) {
+  const std::string other_path = directory_.GetPath() + "/scans.2.log";
+  AppendText(path_, "{\"a\":1}\n");
+  AppendText(other_path, "{\"b\":1}\n");
+  EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":1}"));
+  AppendText(other_path, "{\"b\":2}\n");
+  EXPECT_THAT(FollowLog(), ElementsAre(HasSubstr("scans.2.log is not read")));
+  AppendText(other_path, "{\"b\":3}\n");
+  EXPECT_THAT(FollowLog(), IsEmpty());
+  for (const std::string& path : {path_, other_path}) std::filesystem::rename(path, path + ".1");
+  AppendText(path_, "{\"a\":2}\n");
+  AppendText(other_path, "{\"b\":4}\n");
+  EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":2}"));
+  std::filesystem::remove(path_);
+  AppendText(path_, "");
+  std::ofstream(other_path) << "{\"b\":5}\n";
+  EXPECT_THAT(FollowLog(), ElementsAre(HasSubstr("has no rotated copy")));
+}
+
+TEST_F(FollowedLogTest, EachNumberedRotationWithoutEvidenceIsAGapUntilOneHasIt) {
+  const std::string first_path = directory_.GetPath() + "/scans.1.log";
+  FollowLog();
+  for (const std::string_view text : {"{\"a\":1}\n", "{\"a\":2}\n"}) {
+    std::ofstream(first_path) << text;
+    EXPECT_THAT(FollowLog(), ElementsAre(HasSubstr("scans.1.log is not read")));
+  }
+  AppendText(path_, "{\"a\":3}\n");
+  EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":3}"));
+  AppendText(path_, "{\"a\":4}\n");
+  std::filesystem::rename(first_path, directory_.GetPath() + "/scans.2.log");
+  std::filesystem::copy_file(path_, first_path);
+  std::filesystem::resize_file(path_, 0);
+  EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":2}", "{\"a\":4}"));
+}
+
 TEST_F(FollowedLogTest, NewFileMayBeUnreadableAtFirst) {
   const auto stream = OpenFollowedLog(path_, "", {}, 1000, *this).value();
   AppendText(path_, "{}\n");
