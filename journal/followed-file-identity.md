@@ -72,7 +72,19 @@ In each case two histories leave the same files, and need opposite results.
   |---|---|
   | Any rotation during a stop | It is the ordinary case, which must exit with 0. |
   | The successor is born long after the known file's rename | So it is if the writer creates its file at its next line. Compression replaces the inode, and with it the time of the rename. |
-  | A number is absent | logrotate has such a hole within each rotation, numbers ascend in some tools, and dates have holes on idle days. It could show a part of the cases, and was not built. |
+  | A number is absent | logrotate has such a hole within each rotation, numbers ascend in some tools, and dates have holes on idle days. It shows a part of the cases: see below. |
+
+## An absent number
+
+A reviewer showed that logrotate's numbers do count the rotations. If the file that was live before a stop has the number k, each lower number belongs to a later file, and an absent one is a gap.
+
+| false gap to avoid | rule |
+|---|---|
+| Numbers ascend, and the oldest files are deleted | No check if a lower number is older, or a higher one newer. |
+| `start 0` or `start 5` | The checkpoint has the number of the newest rotated file. Below the lowest present number, only a start of 0 or 1 is assumed. |
+| A restart while logrotate renumbers | The command waits until the absence is 10 s old, by its clock or the known file's change time. |
+
+A `prerotate` script that fails or takes longer can still cause a false gap, as can `start 2` at the first rotation. Dates remain undecidable.
 
 ## Another writer's `scans.2.log`
 

@@ -102,6 +102,22 @@ def test_numbered_log_of_another_writer_is_not_read(api, log):
     assert api.get_timeline(other_event["shipment_id"])["events"] == []
 
 
+def test_numbered_file_that_is_written_and_deleted_during_a_stop_is_a_gap(api, log):
+    events = make_timeline(4)
+    log.append_text(encode_ndjson(events[:1]))
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, events[:1])
+        stop_command(command)
+    for number, event in zip((3, 2, 1), events[1:], strict=True):
+        log.rotate_file("rename", number)
+        log.append_text(encode_ndjson([event]))
+    log.get_rotated_path(2).unlink()
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, [events[0], *events[2:]])
+        [gap] = stop_command(command, expected_exit_code=1)["gaps"]
+    assert "no later file has the number 2" in str(gap)
+
+
 def test_unterminated_line_of_a_closed_file_precedes_the_next_file(api, log):
     shipment_id = make_shipment_id()
     events = [make_event(shipment_id, 0, status=str(index)) for index in range(3)]

@@ -94,11 +94,15 @@ RotationNaming ParseNaming(const Json& document) {
     naming.withheld_files[entry.at("name")] = {{entry.at("inode"), entry.at("generation")},
                                                ParsePrefix(entry.at("seen_text"))};
   }
+  if (document.contains("newest_number")) {
+    naming.newest_number = document.at("newest_number").get<uint32_t>();
+  }
   return naming;
 }
 
 void FormatNaming(const RotationNaming& naming, Json& document) {
   document["inner_numbers"] = naming.has_inner_numbers;
+  if (naming.newest_number) document["newest_number"] = *naming.newest_number;
   for (const auto& [name, file] : naming.withheld_files) {
     document["withheld_files"].push_back({{"name", name},
                                           {"inode", file.id.inode},

@@ -73,6 +73,7 @@ struct RotationNaming {
   // Whether a rotation has had a name such as scans.2.log. Until then, it may be another log's.
   bool has_inner_numbers = false;
   std::map<std::string, WithheldFile> withheld_files;  // By name. Each name has had a gap.
+  std::optional<uint32_t> newest_number;  // Of the latest rotated file that has had a number.
 };
 
 struct FollowCheckpoint {

@@ -221,6 +221,10 @@ StatusOr<bool> LogDirectory::ScanFiles() {
   ASSIGN_OR_RETURN(const std::vector<ListedFile> listing, ListRotatedFiles(path_));
   RETURN_IF_ERROR(DetectInnerNumbers(listing));
   RETURN_IF_ERROR(OpenRotatedFiles(listing));
+  numbered_files_ = listing;
+  std::erase_if(numbered_files_, [&](const ListedFile& listed) {
+    return !listed.number || (listed.has_inner_number && !naming_.has_inner_numbers);
+  });
   ASSIGN_OR_RETURN(const std::vector<ListedFile> second_listing, ListRotatedFiles(path_));
   const auto is_same_entry = [](const ListedFile& left, const ListedFile& right) {
     return left.path == right.path && left.status.st_ino == right.status.st_ino;
@@ -232,6 +236,37 @@ bool LogDirectory::HasNewLiveFile() const {
   struct stat status{};
   if (stat(path_.c_str(), &status) != 0) return live_file_ != nullptr;
   return !live_file_ || !live_file_->file->IsSameFile(status);
+}
+
+std::optional<uint32_t> LogDirectory::FindAbsentNumber(const TrackedFile& tracked) const {
+  const auto known = std::ranges::find(numbered_files_, tracked.path, &ListedFile::path);
+  if (known == numbered_files_.end()) return std::nullopt;
+  const absl::Time known_time = GetModificationTime(known->status);
+  std::set<uint32_t> numbers{*known->number};
+  for (const ListedFile& listed : numbered_files_) {
+    const absl::Time time = GetModificationTime(listed.status);
+    // Some tools give each file the next number, and others delete the lowest ones.
+    if ((listed.number < known->number && time < known_time) ||
+        (listed.number > known->number && time > known_time)) {
+      return std::nullopt;
+    }
+    numbers.insert(*listed.number);
+  }
+  // The numbers start at 0 or 1 unless logrotate's start is set, which a first rotation cannot
+  // show.
+  uint32_t number = *numbers.begin();
+  const uint32_t start_number = naming_.newest_number.value_or(number == 2 ? 1 : number);
+  if (start_number <= 1) number = std::min(number, start_number);
+  while (number < *known->number && numbers.contains(number)) ++number;
+  return number < *known->number ? std::optional(number) : std::nullopt;
+}
+
+void LogDirectory::UpdateNewestNumber() {
+  // Of equal times, the last one has the lowest number.
+  const auto newest = std::ranges::max_element(
+      numbered_files_.rbegin(), numbered_files_.rend(), {},
+      [](const ListedFile& listed) { return GetModificationTime(listed.status); });
+  if (newest != numbered_files_.rend()) naming_.newest_number = newest->number;
 }
 
 bool LogDirectory::IsUnchangedFor(const struct stat& status, FollowEnvironment::Time first_time,

@@ -77,6 +77,12 @@ class LogDirectory {
   // Returns a gap for each withheld file that may be a rotation, and has not had one.
   std::vector<std::string> ReportWithheldFiles();
 
+  // If each rotation increments the numbers, returns one below that of the rotated file tracked
+  // that no file has.
+  std::optional<uint32_t> FindAbsentNumber(const TrackedFile& tracked) const;
+  // Call this once no file is missing. FindAbsentNumber needs the value from before a stop.
+  void UpdateNewestNumber();
+
   const RotationNaming& GetNaming() const { return naming_; }
   const std::string& GetPath() const { return path_; }
   std::vector<SharedTrackedFile>& GetFiles() { return files_; }
@@ -123,6 +129,7 @@ class LogDirectory {
   std::map<LogFileVersion, uint64_t> finished_versions_;  // Their stamps.
   std::set<uint64_t> present_stamps_;
   RotationNaming naming_;
+  std::vector<ListedFile> numbered_files_;        // Of the last scan, without other writers' logs.
   std::vector<UnreportedFile> unreported_files_;  // Those that the last scan has withheld.
   std::map<std::string, LogFileVersion> reported_versions_;  // By path.
   // The compressed files whose input still exists, and when a scan has first seen that version.

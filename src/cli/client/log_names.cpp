@@ -77,8 +77,9 @@ StatusOr<std::vector<ListedFile>> ListFiles(const path& followed_path, bool list
       if (lists_other_names ? std::ranges::any_of(names, is_rotation_of) : !tag) continue;
       ListedFile file{directory / entry->d_name};
       file.has_suffix_name = file.path.starts_with(followed_path.string());
-      file.has_inner_number = tag && IsNumberTag(*tag) &&
-                              !std::string_view(entry->d_name).starts_with(live_name.string());
+      if (tag && IsNumberTag(*tag)) file.number = std::stoul(tag->substr(1));
+      file.has_inner_number =
+          file.number && !std::string_view(entry->d_name).starts_with(live_name.string());
       if (stat(file.path.c_str(), &file.status) != 0 || !S_ISREG(file.status.st_mode)) continue;
       tagged_files.emplace_back(tag.value_or(""), std::move(file));
     }

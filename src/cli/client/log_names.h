@@ -3,6 +3,8 @@
 
 #include <sys/stat.h>
 
+#include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,8 +15,9 @@ namespace waybill {
 struct ListedFile {
   std::string path;
   struct stat status{};
-  bool has_suffix_name = false;   // It is the followed path with a suffix. 4.0 lists only those.
-  bool has_inner_number = false;  // As scans.2.log, which may also be another writer's log.
+  bool has_suffix_name = false;    // It is the followed path with a suffix. 4.0 lists only those.
+  bool has_inner_number = false;   // As scans.2.log, which may also be another writer's log.
+  std::optional<uint32_t> number;  // The 2 of that name, or of scans.log.2.
 };
 
 // Returns the regular files beside path, and beside each target if it is a symbolic link, whose

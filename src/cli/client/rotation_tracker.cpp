@@ -9,6 +9,9 @@ namespace {
 constexpr std::chrono::seconds kCompletionDelay(1);
 constexpr std::chrono::seconds kCompletionDelayWithoutLease(5);
 constexpr std::chrono::seconds kScanFailureTimeout(10);
+// logrotate increments the numbers one by one, and runs its prerotate script before it takes the
+// first.
+constexpr std::chrono::seconds kRenumberingTimeout(10);
 
 // Keeps some of the latest positions, which bound what is sent again from a shorter copy.
 void AddEarlierPosition(TrackedFile& tracked, const FollowPosition& position) {
@@ -82,9 +85,10 @@ StatusOr<std::optional<RotationTracker::Selection>> RotationTracker::SelectFile(
   if (!is_consistent) return std::nullopt;
   ASSIGN_OR_RETURN(const bool is_accounted, AccountForMissingFiles());
   if (!is_accounted) {
-    wait_cause_ = directory_.GetPath() + ": a rotated file is being compressed";
+    wait_cause_ = directory_.GetPath() + ": a rotated file is being compressed or renamed";
     return std::nullopt;
   }
+  if (live) directory_.UpdateNewestNumber();
   for (std::string& gap : directory_.ReportWithheldFiles()) gaps_.push_back(std::move(gap));
   for (const SharedTrackedFile& tracked : ListOpenRotatedFiles()) {
     const bool is_complete = IsComplete(*tracked);
@@ -308,7 +312,10 @@ StatusOr<bool> RotationTracker::AccountForMissingFiles() {
     bool has_text = false;
     for (auto heir = heirs.begin(); heir != heirs.end() && !has_text; ++heir) {
       ASSIGN_OR_RETURN(has_text, HasTextOf(**heir, *missing));
-      if (has_text) InheritProgress(**heir, *missing);
+      if (!has_text) continue;
+      const bool precedes_stop = missing->path.empty();
+      if (missing->is_live && precedes_stop && !CheckLaterNumbers(**heir)) return false;
+      InheritProgress(**heir, *missing);
     }
     if (has_text) {
       std::erase(files, missing);
@@ -350,6 +357,26 @@ StatusOr<bool> RotationTracker::HasTextOf(const TrackedFile& tracked,
   if (text.size <= tracked.head.size() || tracked.id == missing.id) return true;
   ASSIGN_OR_RETURN(const LogTextScan scan, ScanLogText(*tracked.file, {text.size, sent_text.size}));
   return scan.StartsWith(text) && scan.StartsWith(sent_text);
+}
+
+bool RotationTracker::CheckLaterNumbers(const TrackedFile& heir) {
+  const std::optional<uint32_t> number = directory_.FindAbsentNumber(heir);
+  if (!number) return true;
+  const FollowEnvironment::Time now = environment_.GetTime();
+  if (std::exchange(absent_number_, number) != number) absent_number_time_ = now;
+  const absl::Time rename_time = absl::TimeFromTimespec(heir.file->GetStatus().st_ctim);
+  if (now - absent_number_time_ < kRenumberingTimeout &&
+      environment_.GetWallTime() - rename_time < absl::FromChrono(kRenumberingTimeout)) {
+    return false;
+  }
+  gaps_.push_back(fmt::format(
+      "{}: it has been rotated to {}, and no later file has the number {}; if that file was "
+      "deleted or moved, ingest it from where it is now",
+      directory_.GetPath(), heir.path, *number));
+  for (const SharedTrackedFile& file : directory_.GetFiles()) {
+    file->follows_gap |= file->file && file.get() != &heir;
+  }
+  return true;
 }
 
 void RotationTracker::ReportGap(TrackedFile& missing) {

@@ -59,9 +59,12 @@ class RotationTracker {
   // Moves the file's position to the greatest one that its text proves. Returns false, without an
   // effect, if the file has changed meanwhile.
   StatusOr<bool> VerifyPosition(const Selection& selection);
-  // Returns false if it must wait for a compressor, or for the next scan.
+  // Returns false if it must wait for a compressor, a rotation or the next scan.
   StatusOr<bool> AccountForMissingFiles();
   StatusOr<bool> HasTextOf(const TrackedFile& tracked, const TrackedFile& missing) const;
+  // heir was the live file before a stop. Reports a gap if a later file has been deleted. Returns
+  // false while a rotation may yet give its number to another file.
+  bool CheckLaterNumbers(const TrackedFile& heir);
   void ReportGap(TrackedFile& missing);
   void PruneFinishedFiles();
 
@@ -71,6 +74,9 @@ class RotationTracker {
   std::vector<std::string> gaps_;
   std::string wait_cause_;
   std::optional<FollowEnvironment::Time> scan_failure_time_;  // Since then every scan has failed.
+  // The last result of FindAbsentNumber, and when it was first returned.
+  std::optional<uint32_t> absent_number_;
+  FollowEnvironment::Time absent_number_time_;
 };
 
 }  // namespace waybill

@@ -247,6 +247,51 @@ TEST_F(FollowedLogTest, EachNumberedRotationWithoutEvidenceIsAGapUntilOneHasIt) 
   EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":2}", "{\"a\":4}"));
 }
 
+TEST_F(FollowedLogTest, AbsentNumberOfALaterFileIsAGap) {
+  AppendText(path_, "shipment_id,event_time\na,1\n");
+  FollowLog();
+  std::filesystem::rename(path_, path_ + ".2");
+  AppendText(path_, "234,2\nb,3\n");
+  EXPECT_THAT(FollowLog(), ElementsAre("!234,2", "b,3", HasSubstr("has the number 1")));
+  // The earlier absence now lies between older files.
+  std::filesystem::rename(path_ + ".2", path_ + ".3");
+  std::filesystem::rename(path_, path_ + ".1");
+  AppendText(path_, "c,4\n");
+  EXPECT_THAT(FollowLog(), ElementsAre("c,4"));
+  std::filesystem::rename(path_ + ".3", path_ + ".6");
+  std::filesystem::rename(path_ + ".1", path_ + ".4");
+  std::filesystem::rename(path_, path_ + ".3");
+  AppendText(path_, "shipment_id,event_time\nd,5\n");
+  EXPECT_THAT(FollowLog(), ElementsAre("d,5", HasSubstr("has the number 1")));
+}
+
+TEST_F(FollowedLogTest, NumbersThatAscendOrStartLaterAreNoGap) {
+  AppendText(path_, "{\"a\":0}\n");
+  FollowLog();
+  for (const int number : {5, 7, 9}) {
+    std::filesystem::rename(path_, fmt::format("{}.{}", path_, number));
+    if (number == 9) std::filesystem::remove(path_ + ".5");
+    if (number == 9) std::filesystem::remove(path_ + ".7");
+    AppendText(path_, fmt::format("{{\"a\":{}}}\n", number));
+    EXPECT_THAT(FollowLog(), ElementsAre(fmt::format("{{\"a\":{}}}", number)));
+  }
+}
+
+TEST_F(FollowedLogTest, NumberThatARunningRotationHasFreedIsNoGap) {
+  AppendText(path_, "{\"a\":1}\n");
+  FollowLog();
+  std::filesystem::rename(path_, path_ + ".2");
+  AppendText(path_, "{\"a\":2}\n");
+  {
+    const auto stream = OpenFollowedLog(path_, path_ + ".checkpoint", {}, 1000, *this).value();
+    EXPECT_EQ(stream->ReadBatch().value().body, "");
+    EXPECT_THAT(stream->TakeGaps(), IsEmpty());
+  }
+  std::filesystem::rename(path_, path_ + ".1");
+  AppendText(path_, "");
+  EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":2}"));
+}
+
 TEST_F(FollowedLogTest, NewFileMayBeUnreadableAtFirst) {
   const auto stream = OpenFollowedLog(path_, "", {}, 1000, *this).value();
   AppendText(path_, "{}\n");
