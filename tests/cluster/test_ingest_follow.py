@@ -129,6 +129,17 @@ def test_unterminated_line_of_a_closed_file_precedes_the_next_file(api, log):
         wait_for_timeline(api, command, events)
 
 
+def test_unterminated_line_of_an_open_file_precedes_the_next_file(api, log):
+    shipment_id = make_shipment_id()
+    events = [make_event(shipment_id, 0, status=str(index)) for index in range(3)]
+    log.append_text(encode_ndjson(events[:2]).rstrip("\n"))
+    with log.follow_file() as command, log.path.open("a"):
+        wait_for_timeline(api, command, events[:1])
+        log.rotate_file("rename")
+        log.append_text(encode_ndjson(events[2:]))
+        wait_for_timeline(api, command, events)
+
+
 @pytest.mark.parametrize("format_name", ["ndjson", "csv"])
 def test_restart_continues_after_the_last_whole_line(api, log, format_name):
     events = [event | {"city": "Bonn"} for event in make_timeline(4)]
@@ -275,8 +286,9 @@ def test_writer_that_keeps_a_renamed_file_open_loses_no_line(api, log):
         log.path.rename(log.path.with_name("archive"))
         log.path.write_bytes(lines[1])
         wait_for_timeline(api, command, events[:2])
-        old_file.write(lines[2][9:] + lines[3].strip())
+        old_file.write(lines[2][9:] + lines[3][:9])
         wait_for_timeline(api, command, events[:3])
+        old_file.write(lines[3][9:].strip())
         old_file.close()
         wait_for_timeline(api, command, events)
         assert stop_command(command)["rejected_count"] == 0

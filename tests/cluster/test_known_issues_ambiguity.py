@@ -11,7 +11,6 @@ from harness.events import encode_ndjson, make_batch, make_event, make_shipment_
 from harness.input_formats import encode_events
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.operations import run_operation
-from harness.waiting import wait_until
 from test_ingest_follow import Log, stop_command, wait_for_timeline
 
 pytestmark = pytest.mark.soak
@@ -96,22 +95,6 @@ def test_rest_of_a_row_of_a_log_that_is_deleted_during_a_stop_is_not_stored(api,
         wait_for_timeline(api, command, events[2:])
     with expect_known_issue():
         assert api.get_timeline(cut_id[1:])["events"] == []
-
-
-@mark_known_issue("the writer may yet continue that line, so later files do not wait for it")
-def test_unterminated_line_of_an_open_file_precedes_the_next_file(api, tmp_path):
-    log, shipment_id = Log(tmp_path, api.url), make_shipment_id()
-    events = [make_event(shipment_id, 0, status=str(index)) for index in range(3)]
-    log.append_text(encode_ndjson(events[:2]).rstrip("\n"))
-    with log.follow_file() as command:
-        wait_for_timeline(api, command, events[:1])
-        with log.path.open("a"):
-            log.rotate_file("rename")
-            log.append_text(encode_ndjson(events[2:]))
-            time.sleep(3)
-        wait_until(lambda: len(api.get_timeline(shipment_id)["events"]) == 3, "every event")
-    with expect_known_issue():
-        assert api.get_timeline(shipment_id)["events"] == events
 
 
 @mark_known_issue("until its source acts, a clone looks like the replacement of a lost cluster")

@@ -58,34 +58,39 @@ Json FormatPosition(const FollowPosition& position) {
 }
 
 FollowedFile ParseFile(const Json& entry) {
-  return {.id = {entry.at("inode"), entry.at("generation")},
-          .position = ParsePosition(entry.at("position")),
-          .first_position = ParsePosition(entry.at("first_position")),
-          .seen_text = ParsePrefix(entry.at("seen_text")),
-          .has_record = entry.at("has_record"),
-          .is_live = entry.at("live"),
-          .was_live = entry.at("was_live"),
-          .is_idle = entry.value("idle", false),
-          .follows_gap = entry.at("follows_gap"),
-          .last_line = entry.at("last_line"),
-          .is_finished = entry.at("finished"),
-          .stamp = entry.at("stamp")};
+  FollowedFile file{.id = {entry.at("inode"), entry.at("generation")},
+                    .position = ParsePosition(entry.at("position")),
+                    .first_position = ParsePosition(entry.at("first_position")),
+                    .seen_text = ParsePrefix(entry.at("seen_text")),
+                    .has_record = entry.at("has_record"),
+                    .is_live = entry.at("live"),
+                    .was_live = entry.at("was_live"),
+                    .is_idle = entry.value("idle", false),
+                    .follows_gap = entry.at("follows_gap"),
+                    .last_line = entry.at("last_line"),
+                    .is_finished = entry.at("finished"),
+                    .stamp = entry.at("stamp")};
+  if (entry.contains("last_object"))
+    file.last_object_checksum = entry.at("last_object").get<uint64_t>();
+  return file;
 }
 
 Json FormatFile(const FollowedFile& file) {
-  return {{"inode", file.id.inode},
-          {"generation", file.id.generation},
-          {"position", FormatPosition(file.position)},
-          {"first_position", FormatPosition(file.first_position)},
-          {"seen_text", FormatPrefix(file.seen_text)},
-          {"has_record", file.has_record},
-          {"live", file.is_live},
-          {"was_live", file.was_live},
-          {"idle", file.is_idle},
-          {"follows_gap", file.follows_gap},
-          {"last_line", file.last_line},
-          {"finished", file.is_finished},
-          {"stamp", file.stamp}};
+  Json entry = {{"inode", file.id.inode},
+                {"generation", file.id.generation},
+                {"position", FormatPosition(file.position)},
+                {"first_position", FormatPosition(file.first_position)},
+                {"seen_text", FormatPrefix(file.seen_text)},
+                {"has_record", file.has_record},
+                {"live", file.is_live},
+                {"was_live", file.was_live},
+                {"idle", file.is_idle},
+                {"follows_gap", file.follows_gap},
+                {"last_line", file.last_line},
+                {"finished", file.is_finished},
+                {"stamp", file.stamp}};
+  if (file.last_object_checksum) entry["last_object"] = *file.last_object_checksum;
+  return entry;
 }
 
 RotationNaming ParseNaming(const Json& document) {

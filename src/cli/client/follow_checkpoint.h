@@ -53,6 +53,9 @@ struct FollowedFile {
   bool is_idle = false;
   bool follows_gap = false;  // So its first line may be the rest of one.
   LastLine last_line = LastLine::kWhole;
+  // The checksum of the text up to a JSON object without a line end, which follows position and is
+  // sent.
+  std::optional<uint64_t> last_object_checksum;
   // seen_text is all of it, and is sent or rejected. Or its gap has been reported.
   bool is_finished = false;
   uint64_t stamp = 0;  // Of a finished file, which is not read again while it has this stamp.

@@ -312,13 +312,25 @@ class FollowedLog final : public BatchStream {
     return batch;
   }
 
-  // The source has paused. Returns the last line of a complete file, if it has no line end.
+  // The source has paused. Returns the last line of a rotated file, if it has no line end and is
+  // final.
   StatusOr<InputBatch> FinishFile() {
     InputBatch batch;
     const ReadResult result = source_->GetLastResult();
     const std::string_view text = TrimTrailingWhitespace(reader_->GetIncompleteText());
     const Status damage = selection_.tracked->scan.damage;
     const bool is_cut = !text.empty() || !damage.ok() || result == ReadResult::kNulRange;
+    // No later byte can make another event of a whole object, and it must precede the next file's
+    // ties.
+    const bool is_object = !selection_.is_live && result == ReadResult::kEnd && damage.ok() &&
+                           reader_->FindCsvHeader() == nullptr && !HasLineEnd(text) &&
+                           IsJsonObject(text);
+    if (is_object) {
+      const std::optional<uint64_t> checksum = cursor_->ComputeReadPrefix().checksum;
+      if (std::exchange(selection_.tracked->last_object_checksum, checksum) != checksum) {
+        batch.AppendLine(text, {.line = reader_->GetNextLine()});
+      }
+    }
     if (!selection_.is_complete || result != ReadResult::kEnd ||
         !cursor_->GetFile().IsUnchanged()) {
       if (!selection_.is_live && result != ReadResult::kChanged) {
@@ -335,9 +347,7 @@ class FollowedLog final : public BatchStream {
       return SkipMalformedLine(MakeError(StatusCode::kInvalidArgument,
                                          "{}: line {}: a quoted cell has no closing quote", path_,
                                          reader_->GetNextLine()));
-    } else if (reader_->FindCsvHeader() == nullptr && IsJsonObject(text)) {
-      batch.AppendLine(text, {.line = reader_->GetNextLine()});
-    } else if (!text.empty()) {
+    } else if (!text.empty() && !is_object) {
       batch = MakeRejection(text, absl::AbortedError("the rotated file ends within this line"));
       if (HasNulRange(text)) ReportNulRange(reader_->GetNextLine());
     }

@@ -30,6 +30,7 @@ void AddEarlierPosition(TrackedFile& tracked, const FollowPosition& position) {
 void InheritProgress(TrackedFile& tracked, const TrackedFile& missing) {
   tracked.was_live |= missing.was_live;
   tracked.follows_gap |= missing.follows_gap;
+  if (missing.last_object_checksum) tracked.last_object_checksum = missing.last_object_checksum;
   if (!tracked.is_finished && missing.seen_text.size > tracked.seen_text.size) {
     tracked.seen_text = missing.seen_text;
     tracked.has_record = missing.has_record;

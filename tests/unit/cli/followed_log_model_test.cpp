@@ -242,18 +242,10 @@ class FollowRun final : public FollowEnvironment {
   }
 
   void CheckOrder() const {
-    // Without evidence that a file is closed, later files pass its last line if that has no line
-    // end: see the known issues in README.md.
-    std::set<std::string> unterminated_lines;
-    for (const RotatedLogModel::Generation& generation : log_.GetGenerations()) {
-      if (lease_mode_ == LeaseMode::kAvailable) break;
-      const std::string text = generation.text.substr(0, generation.copied_size);
-      unterminated_lines.insert(text.substr(text.rfind('\n') + 1));
-    }
     size_t previous_index = 0;
     for (const std::string& line : log_.GetLines()) {
       const auto stored = stored_lines_.find(line);
-      if (stored == stored_lines_.end() || unterminated_lines.contains(line)) continue;
+      if (stored == stored_lines_.end()) continue;
       ASSERT_GE(stored->second, std::exchange(previous_index, stored->second))
           << "reordered: " << line.substr(0, 80);
     }

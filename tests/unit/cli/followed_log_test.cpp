@@ -292,6 +292,20 @@ TEST_F(FollowedLogTest, NumberThatARunningRotationHasFreedIsNoGap) {
   EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":2}"));
 }
 
+TEST_F(FollowedLogTest, UnterminatedObjectOfAnOpenRotatedFileIsSentOnce) {
+  std::ofstream writer(path_);
+  writer << "{\"a\":1}\n{\"a\":2}" << std::flush;
+  EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":1}"));
+  std::filesystem::rename(path_, path_ + ".1");
+  AppendText(path_, "{\"a\":3}\n");
+  EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":2}", "{\"a\":3}"));
+  EXPECT_THAT(FollowLog(), IsEmpty());
+  writer.close();
+  EXPECT_THAT(FollowLog(), IsEmpty());
+  AppendText(path_ + ".1", "\n{\"a\":4}");
+  EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":2}", "{\"a\":4}"));
+}
+
 TEST_F(FollowedLogTest, NewFileMayBeUnreadableAtFirst) {
   const auto stream = OpenFollowedLog(path_, "", {}, 1000, *this).value();
   AppendText(path_, "{}\n");
