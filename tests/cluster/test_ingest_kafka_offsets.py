@@ -2,14 +2,12 @@
 
 import contextlib
 import json
-import time
 
 import pytest
 
 from harness.commands import start_waybill
 from harness.events import make_batch
 from harness.kafka_broker import run_kafka_broker
-from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.waiting import wait_until
 
 
@@ -88,13 +86,17 @@ def test_record_that_replaces_a_committed_marker_is_stored(api, broker, run_inge
     assert all(metadata for _, metadata in broker.commits)
 
 
-@mark_known_issue("a commit passes a transaction only from a record that is still in the log")
+@pytest.mark.soak
 def test_aborted_transaction_in_an_emptied_partition_is_committed(broker, run_ingest):
     broker.append_transaction(encode_records(make_batch(2)))
     with run_ingest():
         wait_for_commit(broker, 3)
         broker.first_offset = 3
         broker.append_transaction(encode_records(make_batch(1)), is_committed=False)
-        time.sleep(35)  # One check of the idle partitions.
-    with expect_known_issue():
-        assert broker.committed_offset == 5
+        # The idle partitions are checked every 30 s.
+        wait_until(lambda: broker.committed_offset == 5, "the commit of offset 5")
+    broker.first_offset = 5
+    broker.append_transaction(encode_records(make_batch(1)))
+    with run_ingest() as command:
+        wait_for_commit(broker, 7)
+    assert "gap" not in command.read_stderr()

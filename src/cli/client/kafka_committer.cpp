@@ -133,6 +133,12 @@ void CheckNextOffset(rd_kafka_t& reader, const std::string& topic, int32_t parti
   int64_t first_offset = RD_KAFKA_OFFSET_INVALID;
   int64_t end_offset = 0;
   rd_kafka_get_watermark_offsets(&reader, topic.c_str(), partition, &first_offset, &end_offset);
+  // Retention has deleted the anchor, and nothing that the commit has not passed.
+  if (check.anchor && check.stored.empty() && !check.unsent_offset &&
+      first_offset > check.anchor->offset && first_offset <= check.committed_offset) {
+    check.has_anchor = true;
+    return;
+  }
   const std::optional<RecordDigest> last_record = check.FindLastRecord();
   if (!last_record || first_offset > last_record->offset + 1) check.next_offset = 0;
 }
