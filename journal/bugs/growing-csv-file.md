@@ -23,3 +23,5 @@ that was cut and then closed is a [limit](../../docs/guarantees.md#limits), and 
 - **A lagging modification time:** The second counts from that time, so a tester's file whose time lagged by 3 s, as on a file
   server with a slow clock, got no wait. That is the open case sooner. Always waiting would cost a second for each complete
   file without a last line end, and was not tried.
+- **A size at a block boundary:** A full disk, a killed copy and a killed writer with a stdio buffer leave a multiple of 4,096 bytes. Such an
+  uncompressed file now needs a last line end (`test_last_row_that_ends_at_a_block_boundary_needs_a_line_end`). That refuses the last row of one in 4,096 complete files without one.

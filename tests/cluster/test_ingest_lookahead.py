@@ -179,6 +179,16 @@ def test_last_row_of_a_growing_csv_file_is_not_sent_truncated(tmp_path, offset, 
     assert all(body.endswith(b"Bonn\n") for body in bodies)
 
 
+@pytest.mark.parametrize(("file_size", "is_refused"), [(8192, True), (8191, False)])
+def test_last_row_that_ends_at_a_block_boundary_needs_a_line_end(tmp_path, file_size, is_refused):
+    path = tmp_path / "events.csv"
+    text = "shipment_id,event_time,city\na,1772716680000,Bonn\nb,1772716680000," + "x" * 9000
+    path.write_text(text[:file_size])
+    result = run_waybill("ingest", path, "--dry-run", expected_exit_code=int(is_refused))
+    assert ("line 3: the last row has no line end" in result.stderr) == is_refused
+    assert ("xxx" in result.stdout) != is_refused
+
+
 def test_complete_csv_file_with_an_early_nul_byte_is_sent(tmp_path):
     path, bodies = tmp_path / "events.csv", []
     rows = "a,1772716680000,B\0nn\n" + "a,1772716680000,Bonn\n" * 50_000

@@ -7,6 +7,8 @@ namespace {
 
 // A stored event repeats the names of its extra columns, and must fit in a batch with them.
 constexpr size_t kMaxRepeatedHeaderBytes = kMaxBatchSize / 8;
+// A full disk, a killed copy and a killed writer with a stdio buffer leave a multiple of this size.
+constexpr uint64_t kFileBlockSize = 4 * kKiB;
 
 }  // namespace
 
@@ -176,8 +178,18 @@ StatusOr<bool> BatchReader::VerifyRecord(const Record& record, Deadline deadline
   }
   if (!is_closed_) RETURN_IF_ERROR(scan.CheckLine(record.position.line));
   // Unlike JSON, a row with a truncated last cell looks valid.
-  if (record.is_unterminated) RETURN_IF_ERROR(AddNextLine(source_->CheckUnterminatedRow()));
-  return true;
+  if (!record.is_unterminated) return true;
+  RETURN_IF_ERROR(AddNextLine(source_->CheckUnterminatedRow()));
+  const uint64_t file_size = verifier_.GetReadByteCount();
+  if (verifier_.GetEncoding() != ContentEncoding::kIdentity || file_size % kFileBlockSize != 0) {
+    return true;
+  }
+  return AddNextLine(MakeError(
+      StatusCode::kInvalidArgument,
+      "the last row has no line end, and the file's size of {} bytes is a multiple of {}, as after "
+      "a full disk or an interrupted copy, so this row may be truncated; if it is complete, append "
+      "a line end",
+      file_size, kFileBlockSize));
 }
 
 Status BatchReader::ValidateRecord(const Record& record) const {
