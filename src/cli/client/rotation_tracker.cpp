@@ -411,8 +411,12 @@ void RotationTracker::PruneFinishedFiles() {
 bool RotationTracker::MayStartWithinLine(const TrackedFile& tracked) const {
   return tracked.follows_gap ||
          std::ranges::any_of(directory_.GetFiles(), [&](const SharedTrackedFile& other) {
+           // A copy and its original have the same first line.
+           const bool has_same_start = other->follows_gap && other->seen_text.size > 0 &&
+                                       (other->seen_text.MatchesHead(tracked.head) ||
+                                        other->head.starts_with(tracked.head));
            return other.get() != &tracked &&
-                  (other->last_line == LastLine::kCut || other->IsMissing());
+                  (other->last_line == LastLine::kCut || other->IsMissing() || has_same_start);
          });
 }
 

@@ -320,5 +320,12 @@ TEST(FollowedLogModelTest, EveryLineIsSentOrItsGapIsReported) {
   }
 }
 
+TEST(FollowedLogModelTest, SeedsThatHaveFailedPass) {
+  for (const uint64_t seed : {9'004'113}) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    FollowRun(seed).RunScenario();
+  }
+}
+
 }  // namespace
 }  // namespace waybill
