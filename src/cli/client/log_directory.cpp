@@ -102,19 +102,17 @@ Status LogDirectory::SkipFile(const LogFile& file) {
   return OkStatus();
 }
 
-StatusOr<std::vector<std::string>> LogDirectory::RestoreFiles(const FollowCheckpoint& checkpoint) {
+Status LogDirectory::RestoreFiles(const FollowCheckpoint& checkpoint) {
   for (const FollowedFile& file : checkpoint.files) {
     files_.push_back(std::make_shared<TrackedFile>(TrackedFile{file}));
   }
   naming_ = checkpoint.naming;
-  std::vector<std::string> gaps;
   if (checkpoint.is_from_old_release) {
     RETURN_IF_ERROR(RestoreCompressedFiles());
     RETURN_IF_ERROR(SkipFilesUnknownToOldRelease());
   }
   RETURN_IF_ERROR(ScanFiles().status());
-  RETURN_IF_ERROR(OpenRenamedFiles(gaps));
-  return gaps;
+  return OpenRenamedFiles();
 }
 
 // Release 4.0 has recorded a compressed file only by its head. That identifies it if no other file
@@ -178,7 +176,7 @@ Status LogDirectory::SkipFilesUnknownToOldRelease() {
 }
 
 // Finds the unfinished files that have been renamed to anything else during a stop.
-Status LogDirectory::OpenRenamedFiles(std::vector<std::string>& gaps) {
+Status LogDirectory::OpenRenamedFiles() {
   ASSIGN_OR_RETURN(const std::vector<ListedFile> listing, ListOtherFiles(path_));
   std::vector<const ListedFile*> renamed_files;
   for (const ListedFile& listed : listing) {
@@ -195,22 +193,48 @@ Status LogDirectory::OpenRenamedFiles(std::vector<std::string>& gaps) {
     RETURN_IF_ERROR(AddFile(*std::move(file), listed.path));
     renamed_files.push_back(&listed);
   }
-  for (const ListedFile& listed : listing) {
-    const auto renamed = std::ranges::find_if(renamed_files, [&](const ListedFile* file) {
-      return HasSameNamePattern(file->path, listed.path) &&
-             GetModificationTime(file->status) <= GetModificationTime(listed.status);
-    });
-    if (renamed == renamed_files.end() || FindOpenFile(listed.status) ||
-        listed.status.st_size == 0) {
-      continue;
-    }
-    gaps.push_back(fmt::format(
-        "{}: it has been renamed to {}, and {} may be a later rotation, which is not read because "
-        "of its name; ingest that file",
-        path_, (*renamed)->path, listed.path));
-    for (const SharedTrackedFile& file : files_) file->follows_gap = file->file != nullptr;
-  }
+  for (const ListedFile* const renamed : renamed_files) RETURN_IF_ERROR(ReportLaterFiles(*renamed));
   return OkStatus();
+}
+
+Status LogDirectory::ReportLaterFiles(const ListedFile& renamed) {
+  ASSIGN_OR_RETURN(const std::vector<ListedFile> listing, ListSimilarFiles(path_, renamed.path));
+  std::set<LogFileVersion> versions;
+  for (const ListedFile& listed : listing) {
+    const LogFileVersion version = GetLogFileVersion(listed.status);
+    if (!unread_versions_.contains(version)) {
+      if (GetModificationTime(listed.status) < GetModificationTime(renamed.status) ||
+          !IsUnreadFile(listed).value_or(true)) {
+        continue;
+      }
+      gaps_.push_back(
+          fmt::format("{}: it has been renamed to {}, and {} may be a later rotation, which is not "
+                      "read because "
+                      "of its name; ingest that file",
+                      path_, renamed.path, listed.path));
+      for (const SharedTrackedFile& file : files_) file->follows_gap |= file->file != nullptr;
+    }
+    versions.insert(version);
+  }
+  unread_versions_ = std::move(versions);
+  return OkStatus();
+}
+
+StatusOr<bool> LogDirectory::IsUnreadFile(const ListedFile& listed) const {
+  if (listed.status.st_size == 0 || FindOpenFile(listed.status)) return false;
+  // A compressor removes its input only when its output is complete.
+  const std::string input_path = RemoveCompressionExtension(listed.path);
+  if (input_path != listed.path && access(input_path.c_str(), F_OK) == 0) return false;
+  ASSIGN_OR_RETURN(const std::optional<LogFile> file, OpenIfPresent(listed.path));
+  if (!file) return true;
+  if (!file->IsCompressed())
+    return std::ranges::count(files_, file->ComputeStamp(), &TrackedFile::stamp) == 0;
+  ASSIGN_OR_RETURN(const LogTextScan scan, ScanLogText(*file, {}));
+  if (!scan.damage.ok()) return true;
+  return scan.whole_text.size > 0 &&
+         std::ranges::none_of(files_, [&](const SharedTrackedFile& other) {
+           return other->seen_text.Matches(scan.whole_text);
+         });
 }
 
 StatusOr<bool> LogDirectory::ScanFiles() {
@@ -218,6 +242,11 @@ StatusOr<bool> LogDirectory::ScanFiles() {
   // a line, its writer has finished the previous one.
   RETURN_IF_ERROR(OpenLiveFile());
   RETURN_IF_ERROR(UpdateOpenFiles());
+  // Other files may have had the followed name between two scans. The directory of a rotation need
+  // not be readable.
+  if (live_file_ && previous_live_file_) {
+    ReportLaterFiles(*std::exchange(previous_live_file_, std::nullopt)).IgnoreError();
+  }
   ASSIGN_OR_RETURN(const std::vector<ListedFile> listing, ListRotatedFiles(path_));
   RETURN_IF_ERROR(DetectInnerNumbers(listing));
   RETURN_IF_ERROR(OpenRotatedFiles(listing));
@@ -346,6 +375,11 @@ Status LogDirectory::OpenLiveFile() {
   if (live_file_ && !(opened && opened->IsSameFile(live_file_->file->GetStatus()))) {
     live_file_->is_live = false;
     live_file_->change_time = environment_.GetTime();
+    ListedFile renamed{live_file_->file->ReadPath()};
+    if (!renamed.path.empty() &&
+        fstat(live_file_->file->GetDescriptor().Get(), &renamed.status) == 0) {
+      previous_live_file_ = std::move(renamed);
+    }
   }
   live_file_ = nullptr;
   if (!opened) return OkStatus();

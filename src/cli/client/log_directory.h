@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "cli/client/follow_checkpoint.h"
@@ -62,13 +63,14 @@ class LogDirectory {
 
   // Call one of these first. The first finishes the rotated files without reading them.
   Status SkipRotatedFiles();
-  // Returns a description of each file that may be a rotation, and is not read.
-  StatusOr<std::vector<std::string>> RestoreFiles(const FollowCheckpoint& checkpoint);
+  Status RestoreFiles(const FollowCheckpoint& checkpoint);
 
   // Opens the new files, and updates the others. Returns false if a rotation has overlapped it, so
   // that it may have missed one.
   StatusOr<bool> ScanFiles();
   bool HasNewLiveFile() const;
+  // Returns a description of each file that may be a rotation, and is not read because of its name.
+  std::vector<std::string> TakeGaps() { return std::exchange(gaps_, {}); }
 
   // A scan withholds the files with an inner number until one of them proves to be a rotation. Call
   // this if a file is missing, whose successors they may be. Returns whether the next scan opens
@@ -120,12 +122,18 @@ class LogDirectory {
   SharedTrackedFile FindOpenFile(const struct stat& status) const;
   Status RestoreCompressedFiles();
   Status SkipFilesUnknownToOldRelease();
-  Status OpenRenamedFiles(std::vector<std::string>& gaps);
+  Status OpenRenamedFiles();
+  // renamed has been the live file. Adds a gap for each later file with such a name that is unread.
+  Status ReportLaterFiles(const ListedFile& renamed);
+  StatusOr<bool> IsUnreadFile(const ListedFile& listed) const;
 
   std::string path_;
   FollowEnvironment& environment_;
   std::vector<SharedTrackedFile> files_;  // In the order of their discovery.
   SharedTrackedFile live_file_;
+  std::optional<ListedFile> previous_live_file_;  // Until a scan has opened its successor.
+  std::set<LogFileVersion> unread_versions_;      // Each has had a gap.
+  std::vector<std::string> gaps_;
   std::map<LogFileVersion, uint64_t> finished_versions_;  // Their stamps.
   std::set<uint64_t> present_stamps_;
   RotationNaming naming_;

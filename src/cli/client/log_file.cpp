@@ -1,9 +1,12 @@
 #include "cli/client/log_file.h"
 
+#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <linux/fs.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
+
+#include <filesystem>
 
 #include "common/hash.h"
 #include "event/input/input_decoder.h"
@@ -95,6 +98,13 @@ LogFileId LogFile::ReadId() const {
   if (ioctl(file_.Get(), FS_IOC_GETVERSION, &version) != 0) version = 0;
   return {status_.st_ino,
           (uint64_t(status.stx_btime.tv_sec) * 1'000'000'000 + status.stx_btime.tv_nsec) ^ version};
+}
+
+std::string LogFile::ReadPath() const {
+  std::error_code error;
+  const std::string path =
+      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", file_.Get()), error);
+  return std::string(absl::StripSuffix(path, " (deleted)"));
 }
 
 bool LogFile::IsUnchanged() const {

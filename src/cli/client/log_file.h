@@ -38,6 +38,8 @@ class LogFile {
   const FileDescriptor& GetDescriptor() const { return file_; }
   const struct stat& GetStatus() const { return status_; }
   LogFileId ReadId() const;
+  // Its present path, or its last one if it is deleted. Empty if /proc is not mounted.
+  std::string ReadPath() const;
   bool IsSameFile(const struct stat& other) const {
     return status_.st_dev == other.st_dev && status_.st_ino == other.st_ino;
   }

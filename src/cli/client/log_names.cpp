@@ -1,5 +1,6 @@
 #include "cli/client/log_names.h"
 
+#include <absl/strings/ascii.h>
 #include <dirent.h>
 
 #include <algorithm>
@@ -60,6 +61,26 @@ bool IsNumberTag(const std::string& tag) {
   return std::regex_match(tag, kNumberPattern);
 }
 
+// Replaces what differs between the rotations of one log. A number in a live name identifies the
+// log.
+std::string ComputeNamePattern(const std::string& name, const std::vector<path>& live_names) {
+  static const std::regex kVariablePattern(
+      "\\b([0-9a-f]{4,}|[ap]m|(mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(day)?|jan(uary)?|"
+      "feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(tember)?|oct(ober)?|"
+      "(nov|dec)(ember)?)\\b|[0-9]+",
+      std::regex::icase);
+  size_t stem_size = 0;
+  for (const path& live_name : live_names) {
+    const std::string stem = live_name.stem();
+    if (name.starts_with(stem) && !absl::ascii_isalnum(name[stem.size()])) {
+      stem_size = std::max(stem_size, stem.size());
+    }
+  }
+  std::string rest = RemoveCompressionExtension(name.substr(stem_size));
+  std::ranges::replace(rest, '_', ' ');  // It is no word boundary.
+  return name.substr(0, stem_size) + '/' + std::regex_replace(rest, kVariablePattern, "0");
+}
+
 StatusOr<std::vector<ListedFile>> ListFiles(const path& followed_path, bool lists_other_names) {
   std::vector<std::pair<std::string, ListedFile>> tagged_files;
   const std::vector<path> names = ListLinkTargets(followed_path);
@@ -111,12 +132,34 @@ std::string RemoveCompressionExtension(const std::string& path) {
   return path.ends_with(".gz") || path.ends_with(".zst") ? path.substr(0, path.rfind('.')) : path;
 }
 
-bool HasSameNamePattern(const std::string& path, const std::string& other_path) {
-  static const std::regex kNumberPattern("[0-9]+");
-  const auto remove_numbers = [](const std::string& text) {
-    return std::regex_replace(RemoveCompressionExtension(text), kNumberPattern, "0");
+StatusOr<std::vector<ListedFile>> ListSimilarFiles(const std::string& path,
+                                                   const std::string& renamed_path) {
+  const std::filesystem::path directory = std::filesystem::path(renamed_path).parent_path();
+  const std::string renamed_name = std::filesystem::path(renamed_path).filename();
+  const std::vector<std::filesystem::path> live_names = ListLinkTargets(path);
+  const auto is_known_name = [&](const std::string& name) {
+    return std::ranges::any_of(live_names, [&](const std::filesystem::path& live_name) {
+      std::error_code error;
+      return (name == live_name.filename() || FindRotationTag(name, live_name.filename())) &&
+             std::filesystem::equivalent(live_name.parent_path() / ".", directory / ".", error);
+    });
   };
-  return remove_numbers(path) == remove_numbers(other_path);
+  std::vector<ListedFile> files;
+  if (is_known_name(renamed_name)) return files;
+  const std::unique_ptr<DIR, int (*)(DIR*)> listing(opendir((directory / ".").c_str()), closedir);
+  if (!listing) return MakeSystemError("list", "the directory of " + renamed_path);
+  const std::string pattern = ComputeNamePattern(renamed_name, live_names);
+  while (const dirent* const entry = readdir(listing.get())) {
+    if (ComputeNamePattern(entry->d_name, live_names) != pattern || is_known_name(entry->d_name)) {
+      continue;
+    }
+    ListedFile file{directory / entry->d_name};
+    if (stat(file.path.c_str(), &file.status) == 0 && S_ISREG(file.status.st_mode)) {
+      files.push_back(std::move(file));
+    }
+  }
+  std::ranges::sort(files, {}, &ListedFile::path);
+  return files;
 }
 
 }  // namespace waybill

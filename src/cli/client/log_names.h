@@ -31,7 +31,10 @@ StatusOr<std::vector<ListedFile>> ListOtherFiles(const std::string& path);
 // Returns path without ".gz" or ".zst".
 std::string RemoveCompressionExtension(const std::string& path);
 
-// Whether the paths differ only in their numbers and their compression.
-bool HasSameNamePattern(const std::string& path, const std::string& other_path);
+// renamed_path is the name that a rotation has given to a file of path. Unless ListRotatedFiles
+// knows such names, returns the regular files beside it whose names differ from it only in decimal
+// or hexadecimal numbers, in the words of a date, and in their compression.
+StatusOr<std::vector<ListedFile>> ListSimilarFiles(const std::string& path,
+                                                   const std::string& renamed_path);
 
 }  // namespace waybill

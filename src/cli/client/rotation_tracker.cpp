@@ -54,8 +54,12 @@ Status RotationTracker::Resume(const FollowCheckpoint& checkpoint) {
                      checkpoint.file_name, file_name);
   }
   last_position_ = checkpoint.last_position;
-  ASSIGN_OR_RETURN(gaps_, directory_.RestoreFiles(checkpoint));
-  return OkStatus();
+  return directory_.RestoreFiles(checkpoint);
+}
+
+std::vector<std::string> RotationTracker::TakeGaps() {
+  for (std::string& gap : directory_.TakeGaps()) gaps_.push_back(std::move(gap));
+  return std::exchange(gaps_, {});
 }
 
 FollowCheckpoint RotationTracker::MakeCheckpoint() const {

@@ -43,7 +43,7 @@ class RotationTracker {
   LogDirectory& GetDirectory() { return directory_; }
   const FollowPosition& GetLastPosition() const { return last_position_; }
   FollowCheckpoint MakeCheckpoint() const;
-  std::vector<std::string> TakeGaps() { return std::exchange(gaps_, {}); }
+  std::vector<std::string> TakeGaps();
   // Says why the last SelectFile has returned nothing. It may be empty.
   const std::string& DescribeWait() const { return wait_cause_; }
 

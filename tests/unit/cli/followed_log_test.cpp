@@ -105,6 +105,47 @@ TEST_F(FollowedLogTest, LaterFileWithAnUnknownNameIsAGap) {
   EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":3}", HasSubstr("scans-1.log may be a later")));
 }
 
+TEST_F(FollowedLogTest, LaterFileWithAHexadecimalNumberOrAWeekdayIsAGap) {
+  AppendText(path_, "");
+  for (const auto& [name, later_name] :
+       {std::pair("/@400000006b44056e2fb30d4c.s", "/@400000006b44056f0a1c9e21.s"),
+        {"/scans.log.Mon", "/scans.log.Tue"},
+        {"/scans_2026-03-05-AM.log", "/scans_2026-03-05-PM.log"}}) {
+    AppendText(path_, fmt::format("{{\"{}\":1}}\n", name));
+    FollowLog();
+    std::filesystem::rename(path_, directory_.GetPath() + name);
+    AppendText(directory_.GetPath() + later_name, "{}\n");
+    AppendText(path_, "");
+    EXPECT_THAT(FollowLog(), ElementsAre(HasSubstr(later_name + " may be a later"s)));
+  }
+}
+
+TEST_F(FollowedLogTest, FileThatIsRotatedToAnUnknownNameBetweenTwoScansIsAGap) {
+  path_ = directory_.GetPath() + "/scans1.log";
+  const std::string old_directory = directory_.GetPath() + "/old";
+  std::filesystem::create_directory(old_directory);
+  AppendText(path_, "{\"a\":1}\n");
+  const auto stream = OpenFollowedLog(path_, "", {}, 1000, *this).value();
+  const auto rotate_file = [&](const std::string& name, std::string_view next_text) {
+    std::filesystem::rename(path_, old_directory + name);
+    AppendText(path_, next_text);
+  };
+  const auto read_gaps = [&] {
+    for (int count = 0; count < 10; ++count) EXPECT_EQ(stream->ReadBatch().status(), OkStatus());
+    return stream->TakeGaps();
+  };
+  rotate_file("/scans1.log.4", "{\"a\":2}\n");
+  AppendText(old_directory + "/scans1.log.4.gz", CompressGzip("{\"a\":1}\n"));
+  std::filesystem::remove(old_directory + "/scans1.log.4");
+  AppendText(old_directory + "/scans2.log.4", "{\"b\":1}\n");
+  EXPECT_THAT(read_gaps(), IsEmpty());
+  rotate_file("/scans1.log.3", "{\"a\":3}\n");
+  rotate_file("/scans1.log.2", "{\"a\":4}\n");
+  EXPECT_THAT(read_gaps(), ElementsAre(HasSubstr("scans1.log.2 may be a later")));
+  rotate_file("/scans1.log.1", "");
+  EXPECT_THAT(read_gaps(), IsEmpty());
+}
+
 TEST_F(FollowedLogTest, RowThatGrowsAfterItsRejectionIsReadWhole) {
   AppendText(path_, "shipment_id,event_time\n12");
   FollowLog();
