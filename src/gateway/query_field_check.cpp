@@ -166,7 +166,7 @@ NameErrors ListExtraFieldNames(const QueryBody& body) {
 }  // namespace
 
 Task<std::vector<std::string>> ListFieldWarnings(Router& router, const QueryBody& body,
-                                                 Duration timeout) {
+                                                 const KeyScope& scope, Duration timeout) {
   constexpr size_t kSampleRowCount = 100;
   constexpr Duration kMaxSampleTimeout = 1s;
   timeout = std::min(timeout / 4, kMaxSampleTimeout);
@@ -180,6 +180,8 @@ Task<std::vector<std::string>> ListFieldWarnings(Router& router, const QueryBody
   scan.set_is_descending(true);
   scan.set_max_row_count(kSampleRowCount);
   scan.set_max_byte_count(kMiB);
+  // Otherwise the number of rows would depend on the size of the hidden fields.
+  *scan.mutable_visible_fields() = scope.GetVisibleFields();
   const auto page = co_await queries.ReadPage(scan, timeout);
   if (!page.ok() || (*page)->GetRows().empty()) co_return warnings;
   const auto& rows = (*page)->GetRows();

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "gateway/auth/key_scope.h"
 #include "gateway/query_body.h"
 
 namespace waybill {
@@ -32,6 +33,6 @@ Task<Status> CheckFieldNames(Router& router, const QueryBody& body, FieldEvidenc
 // Returns a warning for each extra field of the query that the newest events of its time range
 // lack. The sample bounds the cost, and a failure gives no warning.
 Task<std::vector<std::string>> ListFieldWarnings(Router& router, const QueryBody& body,
-                                                 Duration timeout);
+                                                 const KeyScope& scope, Duration timeout);
 
 }  // namespace waybill

@@ -366,6 +366,21 @@ def test_export_chunks_do_not_depend_on_hidden_data(new_cluster):
     assert irregular_count <= 2 + time.monotonic() - start_time
 
 
+def test_warning_does_not_depend_on_hidden_fields(new_cluster):
+    new_cluster.bring_up("--shards", 1)
+    new_cluster.create_key("admin")
+    admin_api = new_cluster.get_api()
+    admin_api.save_events([make_event("S0", index, secret="x" * 400_000) for index in range(8)])
+    api = admin_api.copy_with_key(create_key(new_cluster, fields=["dock"]).parse_json()["key"])
+
+    # A sample that takes more than a second gives no warning.
+    def find_warning():
+        pages, _ = read_pages(api, "/v1/query", {"consistency": "strong"}, {"where": {"dock": 1}})
+        return b"newest events" in pages[0][1] and pages[0][1]
+
+    assert b"none of the 8 newest events" in wait_until(find_warning, "a warning")
+
+
 def test_page_size_does_not_depend_on_hidden_fields(new_cluster):
     new_cluster.bring_up("--shards", 1)
     new_cluster.create_key("admin")

@@ -146,7 +146,8 @@ EndpointResult AnswerQuery(EndpointCall& call, QueryBody body, Duration timeout)
     if (!has_values || HasUnprovenNames(body, {has_values})) {
       CO_ASSIGN_OR_RETURN(const Reservation memory, queries.ReserveMemory(response.body.size()));
       CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, {has_values}, timeout));
-      if (!has_values) warnings = co_await ListFieldWarnings(call.router, body, timeout);
+      if (!has_values)
+        warnings = co_await ListFieldWarnings(call.router, body, call.scope, timeout);
     }
   } else {
     CO_ASSIGN_OR_RETURN(auto request, MakeScanRequest(call, body, cursor_prefix));
@@ -155,7 +156,8 @@ EndpointResult AnswerQuery(EndpointCall& call, QueryBody body, Duration timeout)
     if (call.parameters.FindValue("cursor") == nullptr) {
       const FieldEvidence evidence = CollectFieldEvidence(*page);
       CO_RETURN_IF_ERROR(co_await CheckFieldNames(call.router, body, evidence, timeout));
-      if (!evidence.has_values) warnings = co_await ListFieldWarnings(call.router, body, timeout);
+      if (!evidence.has_values)
+        warnings = co_await ListFieldWarnings(call.router, body, call.scope, timeout);
     }
     const bool should_count_ties = page->IsTruncated() && !is_latest &&
                                    call.router.GetTopology()->HasFeature(kOrderStampFeature);
