@@ -4,6 +4,7 @@ import concurrent.futures
 import copy
 import datetime
 import decimal
+import enum
 import json
 import random
 import socket
@@ -111,6 +112,15 @@ def test_missing_value_is_absent_and_an_unknown_one_is_rejected(client):
     )
     assert [entry.index for entry in result.rejected] == [1, 2]
     assert client.get_timeline(events[0]["shipment_id"]) == events[:1]
+
+
+def test_field_names_do_not_depend_on_the_values(client):
+    field = enum.Enum("Field", {"DOCK": "dock"}, type=str).DOCK
+    [event] = make_batch(1)
+    for size in 1.5, decimal.Decimal("1.5"):
+        client.write_events([event | {field: "a", True: "b", None: "c", 7: "d", "size": size}])
+    expected_fields = {"dock": "a", "true": "b", "null": "c", "7": "d", "size": 1.5}
+    assert client.get_timeline(event["shipment_id"]) == [event | expected_fields]
 
 
 def test_invalid_event_is_named_by_its_index(client):

@@ -103,6 +103,12 @@ _ENCODER = json.JSONEncoder(
 )
 
 
+def _encode_key(key: object) -> str:
+    """Spell key as the json module does. One of another type, such as a date, becomes its str."""
+    name = key if isinstance(key, str | int | float | None) else str(key)
+    return _ENCODER.encode({name: 0})[len("{") : -len(":0}")]
+
+
 def encode_json(value: object, *, allows_missing: bool = False) -> str:
     """Unlike json.dumps, write a time in RFC 3339 and a Decimal with all of its digits.
 
@@ -119,7 +125,7 @@ def encode_json(value: object, *, allows_missing: bool = False) -> str:
     if isinstance(value, ExactFloat) or (isinstance(value, decimal.Decimal) and value.is_finite()):
         return str(value)
     if isinstance(value, Mapping):
-        members = (f"{encode_json(str(key))}:{encode_item(item)}" for key, item in value.items())
+        members = (f"{_encode_key(key)}:{encode_item(item)}" for key, item in value.items())
         return "{" + ",".join(members) + "}"
     if isinstance(value, list | tuple):
         return "[" + ",".join(map(encode_item, value)) + "]"
