@@ -1,7 +1,9 @@
 """Open bugs of `recover`, of rollbacks of etcd and of restores. See README.md."""
 
+import json
 import signal
 
+from harness.backups import list_stored_parts
 from harness.cluster import reserve_cluster
 from harness.commands import start_waybill
 from harness.erasure import erase_shipments
@@ -12,6 +14,7 @@ from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.log_rollback import restore_etcd, save_etcd
 from harness.operations import run_operation
 from harness.single_shard import NODE_NAMES
+from harness.snapshots import quarantine_parts, restore_snapshot, save_snapshot
 from harness.waiting import wait_until
 from test_recover_absent import start_shard_and_kill_node
 from test_unproven_erasures import (
@@ -122,6 +125,28 @@ def test_recover_ignores_the_order_of_a_refused_attempt_beside_an_absent_node(ne
     assert sort_events(timeline) == sort_events(events)
     with expect_known_issue():
         assert timeline == events
+
+
+@mark_known_issue("a row that no recovery has listed as pending gets a new commit version")
+def test_feed_keeps_the_order_of_an_event_that_quarantine_restore_brings_back(
+    new_cluster, tmp_path
+):
+    cluster, directory = new_cluster, tmp_path / "backups"
+    events = [make_event("S1", 0, status=status) for status in ("first", "last")]
+    cluster.bring_up("--shards", 1)
+    save_snapshot(cluster, tmp_path)
+    cluster.get_api().save_events(events[:1])
+    run_operation(cluster, "backup", directory)  # It provides a file of the event's part.
+    restore_snapshot(cluster, tmp_path)
+    cluster.get_api().save_events(events[1:])
+    quarantine_parts(cluster, list_stored_parts(directory).values())
+    cluster.run_command("quarantine", "restore")
+    assert cluster.get_api().get_timeline("S1")["events"] == events
+    lines = cluster.run_command("changes").stdout.splitlines()
+    feed_events = [json.loads(line)["event"] for line in lines]
+    assert sort_events(feed_events) == sort_events(events)
+    with expect_known_issue():
+        assert feed_events == events
 
 
 @mark_known_issue("only the interrupted run knows that the restarting node was current")
