@@ -113,6 +113,10 @@ Task<StatusOr<std::shared_ptr<DownloadedParts>>> DownloadEntry(const BackupTaskC
   NodeContext& node = context.node;
   WorkerPool& workers = node.runtime.workers;
   const uint64_t byte_count = entry.entry.part.byte_count;
+  if (!context.HasSpaceFor(byte_count)) {
+    co_return MakeError(StatusCode::kResourceExhausted, "too little disk space for {} bytes",
+                        byte_count);
+  }
   CO_ASSIGN_OR_RETURN(const auto reservation,
                       node.store.GetDiskSpace().ReserveBytes(2 * byte_count));
   const auto source =

@@ -193,7 +193,10 @@ class RangeRestore {
   Task<Status> StartWrite(ReinsertedRows rows) {
     if (!should_yield_) context_.node.transfers->GetPacer().IgnoreSyncs();
     co_await context_.AcquireBytes(rows.bytes.size());
-    while (HasMergeBacklog()) co_await SleepFor(clock_, kMergePollInterval);
+    // The coordinator names a lack of space, and gives the range to a replica that has enough.
+    while (HasMergeBacklog() || (!context_.HasSpaceFor(0) && !request_.should_stop())) {
+      co_await SleepFor(clock_, kMergePollInterval);
+    }
     CO_RETURN_IF_ERROR(co_await WaitForWrites(GetLimits().batch_count - 1));
     if (request_.should_stop()) {
       CO_RETURN_IF_ERROR(co_await WaitForWrites(0));

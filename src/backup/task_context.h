@@ -15,6 +15,11 @@ struct BackupTaskContext {
     return node.transfers->GetPacer().WaitForBytes(byte_count);
   }
 
+  // Whether a restore may store byte_count more bytes without endangering the clients' writes.
+  bool HasSpaceFor(uint64_t byte_count) const {
+    return node.store.GetDiskSpace().CheckDerivedDataFits(byte_count, /*margin_count=*/1).ok();
+  }
+
   // The result may be destroyed at the next suspension.
   StatusOr<const ShardState*> FindState(HashRange hash_range, LogIndex min_version) const {
     for (const ShardState* state : replicas.ListStates()) {

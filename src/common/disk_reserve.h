@@ -17,4 +17,11 @@ constexpr uint64_t ComputeReserveBytes(uint64_t stored_bytes) {
   return std::clamp(stored_bytes / kStoredBytesPerReserveByte, kMinReserveBytes, kMaxReserveBytes);
 }
 
+// Indexes and restores leave this much above the reserve, so that no write is refused for them.
+constexpr uint64_t ComputeMarginBytes(uint64_t stored_bytes) {
+  // More than a node writes between two measurements.
+  constexpr uint64_t kMinMarginBytes = 64 * kMiB;
+  return std::max(ComputeReserveBytes(stored_bytes), kMinMarginBytes);
+}
+
 }  // namespace waybill

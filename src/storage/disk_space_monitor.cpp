@@ -11,8 +11,6 @@ namespace {
 // This fraction of the reserve is left to journals, segments and the quarantine. It is also the
 // hysteresis.
 constexpr uint64_t kMarginDivisor = 8;
-// A margin of derived data is the size of the reserve, and more than a node writes between polls.
-constexpr uint64_t kMinDerivedDataMarginBytes = 64 * kMiB;
 
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kLowSpacePollInterval = 100ms;
@@ -49,10 +47,9 @@ StatusOr<DiskSpaceMonitor::Reservation> DiskSpaceMonitor::ReserveBytes(uint64_t 
 }
 
 Status DiskSpaceMonitor::CheckDerivedDataFits(uint64_t byte_count, int margin_count) const {
-  const uint64_t reserve_bytes = ComputeReserveBytes(stored_bytes_);
-  const uint64_t required_bytes =
-      byte_count + *reserved_bytes_ + reserve_bytes +
-      margin_count * std::max(reserve_bytes, kMinDerivedDataMarginBytes);
+  const uint64_t required_bytes = byte_count + *reserved_bytes_ +
+                                  ComputeReserveBytes(stored_bytes_) +
+                                  margin_count * ComputeMarginBytes(stored_bytes_);
   if (available_bytes_ >= required_bytes) return OkStatus();
   return MakeError(StatusCode::kResourceExhausted,
                    "too little disk space: {} has {} bytes available, and the index needs {}",

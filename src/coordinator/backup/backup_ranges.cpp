@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/disk_reserve.h"
 #include "coordinator/backup/backup_status.h"
 #include "manifest/quorum.h"
 #include "runtime/task_group.h"
@@ -26,6 +27,19 @@ void AddFileErrors(const proto::BackupTaskResponse& report, BackupRanges::FileEr
   }
 }
 
+bool HasSpaceForRestore(const NodeView& node) {
+  return node.available_byte_count >=
+         ComputeReserveBytes(node.stored_byte_count) + ComputeMarginBytes(node.stored_byte_count);
+}
+
+// Those of nodes on which a restore may run. None if it could leave the shard without a quorum of
+// replicas that accept writes.
+NodeSet SelectNodesWithSpace(const ClusterView& view, NodeSet nodes) {
+  const auto lacks_space = [&](NodeId id) { return !HasSpaceForRestore(view.nodes[id]); };
+  nodes.erase(std::ranges::remove_if(nodes, lacks_space).begin(), nodes.end());
+  return HasWriteQuorum(nodes.size()) ? nodes : NodeSet();
+}
+
 }  // namespace
 
 BackupRanges::BackupRanges(Clock& clock, BackupTaskClient& client,
@@ -47,6 +61,7 @@ Task<Status> BackupRanges::RunTasks(proto::BackupTaskRequest request, Status& la
   TaskScope tasks;
   while (error_.ok() && CountDoneRanges() < ranges_.size()) {
     file_errors_ = ListFileErrors();  // The next attempt at a range replaces its report.
+    if (request.kind() == proto::BACKUP_TASK_KIND_RESTORE_RANGE) InterruptTasksWithoutSpace();
     StartTasks(request, last_error, tasks);
     co_await task_ended_.WaitUntil(clock_, clock_.GetTime() + kSchedulingInterval);
   }
@@ -58,7 +73,7 @@ void BackupRanges::StartTasks(const proto::BackupTaskRequest& request, Status& l
   const auto is_pending = [](const auto& element) {
     return element.second.node_id == 0 && !element.second.report.range().is_done();
   };
-  unavailable_shard_id_ = 0;
+  unavailable_shard_id_ = full_shard_id_ = 0;
   if (std::ranges::none_of(ranges_, is_pending)) return;
   const ClusterView view = client_.MakeView();
   const bool is_restore = request.kind() == proto::BACKUP_TASK_KIND_RESTORE_RANGE;
@@ -69,15 +84,34 @@ void BackupRanges::StartTasks(const proto::BackupTaskRequest& request, Status& l
     const ShardView& shard = view.GetShardOfHash(first_hash);
     CutRange(range, shard.message->hash_range().last());
     range.shard_byte_count = shard.totals.byte_count;
-    const NodeSet nodes = shard.ListSourceNodes();
-    if ((is_restore ? !HasWriteQuorum(nodes.size()) : nodes.empty()) ||
+    const NodeSet source_nodes = shard.ListSourceNodes();
+    const NodeSet nodes = is_restore ? SelectNodesWithSpace(view, source_nodes) : source_nodes;
+    if ((is_restore ? !HasWriteQuorum(source_nodes.size()) : source_nodes.empty()) ||
         !shard.message->restoring_replica_ids().empty()) {
       unavailable_shard_id_ = shard.GetId();
+    } else if (nodes.empty()) {
+      full_shard_id_ = shard.GetId();
     } else if (clock_.GetTime() >= range.retry_time) {
       range.node_id = ChooseNode(nodes, range);
       if (range.node_id == 0) continue;
+      range.interruption = OkStatus();
       tasks.Spawn(RunTask(range, *view.nodes[range.node_id].process, request, last_error));
     }
+  }
+}
+
+void BackupRanges::InterruptTasksWithoutSpace() {
+  const ClusterView view = client_.MakeView();
+  for (auto& [first_hash, range] : ranges_) {
+    if (range.node_id == 0) continue;
+    const ShardView& shard = view.GetShardOfHash(first_hash);
+    const NodeSet nodes = shard.ListSourceNodes();
+    // Without a quorum it stores nothing, and a node that is down reports no space.
+    if (!HasWriteQuorum(nodes.size()) || !ContainsNode(nodes, range.node_id)) continue;
+    if (ContainsNode(SelectNodesWithSpace(view, nodes), range.node_id)) continue;
+    range.interruption =
+        MakeError(StatusCode::kResourceExhausted, "{}: too little disk space for shard {}",
+                  view.nodes.GetName(range.node_id), shard.GetId());
   }
 }
 
@@ -112,7 +146,11 @@ Task<> BackupRanges::RunTask(RangeState& range, proto::Process node,
   if (std::exchange(range.may_have_started, true)) request.clear_is_first_attempt();
   const uint64_t initial_event_count = CountRestoredEvents(request.range().counts());
   ++task_counts_[node.id()];
-  const Status status = co_await client_.RunTask(node, std::move(request), range.report);
+  const Status status = co_await client_.RunTask(node, request, range.report, &range.interruption);
+  if (!range.interruption.ok() && !range.report.is_finished()) {
+    request.set_should_stop(true);
+    co_await StopTask(range, std::move(request));
+  }
   --task_counts_[node.id()];
   range.node_id = 0;
   task_ended_.NotifyAll();
@@ -202,6 +240,10 @@ void BackupRanges::FillSummary(proto::BackupProgress& progress) const {
   if (unavailable_shard_id_ != 0) {
     *progress.mutable_activity() +=
         fmt::format("; waiting for the replicas of shard {}", unavailable_shard_id_);
+  }
+  if (full_shard_id_ != 0) {
+    *progress.mutable_activity() +=
+        fmt::format("; waiting for disk space on the replicas of shard {}", full_shard_id_);
   }
 }
 

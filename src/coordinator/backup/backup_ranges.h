@@ -37,6 +37,7 @@ class BackupRanges {
   struct RangeState {
     proto::BackupTaskResponse report;  // Its range is the checkpoint.
     NodeId node_id = 0;                // Not 0 while a task is running.
+    Status interruption;               // An error ends the running task.
     bool may_have_started = false;
     uint64_t shard_byte_count = 0;
     int failure_count = 0;  // Since the last attempt that made progress.
@@ -47,6 +48,8 @@ class BackupRanges {
   };
 
   void StartTasks(const proto::BackupTaskRequest& request, Status& last_error, TaskScope& tasks);
+  // Ends the running restore tasks that SelectNodesWithSpace would not start.
+  void InterruptTasksWithoutSpace();
   void CutRange(RangeState& range, uint64_t last_hash);
   NodeId ChooseNode(NodeSet nodes, const RangeState& range) const;
   Task<> RunTask(RangeState& range, proto::Process node, proto::BackupTaskRequest request,
@@ -60,6 +63,7 @@ class BackupRanges {
   std::map<uint64_t, RangeState> ranges_;  // By first hash.
   std::map<NodeId, int> task_counts_;
   ShardId unavailable_shard_id_ = 0;
+  ShardId full_shard_id_ = 0;  // A restore waits for its disk space.
   Status error_;
   Signal task_ended_;
 };

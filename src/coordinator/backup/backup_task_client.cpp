@@ -15,9 +15,11 @@ constexpr Duration kCallRetryDelay = 100ms;
 }  // namespace
 
 Task<Status> BackupTaskClient::RunTask(proto::Process node, proto::BackupTaskRequest request,
-                                       proto::BackupTaskResponse& response) {
+                                       proto::BackupTaskResponse& response,
+                                       const Status* interruption) {
   response.clear_is_finished();
   for (TimePoint reply_time = clock_.GetTime(); !response.is_finished();) {
+    if (interruption != nullptr && !interruption->ok()) co_return *interruption;
     StatusOr<proto::BackupTaskResponse> reply = co_await rpc_.Call(
         kRunBackupTaskMethod, {node.rpc_address(), node.id()}, request, kCallTimeout);
     request.clear_is_first_attempt();  // The next call may start the task again.

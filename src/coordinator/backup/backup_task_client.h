@@ -23,9 +23,10 @@ class BackupTaskClient {
 
   ClusterView MakeView() const { return make_view_(); }
 
-  // Keeps the node's last report in response.
+  // Keeps the node's last report in response. If *interruption becomes an error, it returns that,
+  // and leaves the node's task running.
   Task<Status> RunTask(proto::Process node, proto::BackupTaskRequest request,
-                       proto::BackupTaskResponse& response);
+                       proto::BackupTaskResponse& response, const Status* interruption = nullptr);
   // Tries the nodes in turn. Keeps the cause of the last failed attempt in last_error.
   Task<StatusOr<proto::BackupTaskResponse>> RunOnAnyNode(proto::BackupTaskRequest request,
                                                          Status& last_error);

@@ -1,0 +1,10 @@
+# A restore that did not fit stopped all writes
+
+- **Found:** By an independent model tester. 4.0.0 has it too.
+- **Symptom:** A backup of 137 MiB was restored into replicas with 126 MiB free. Every write got a 429, also after a cancellation, and the operation named no cause.
+- **Cause:** Attaches reserved their space like merges, which may use the reserve, and inserted rows stopped only when the clients' did.
+- **Fix:** A restore leaves the margin that indexes leave. Its node checks its own disk before each part or batch. The coordinator, which knows all disks,
+  runs the task only on a replica with that margin and only while two have it, and names the wait.
+- **Rejected, by reasoning:** A refusal at the start: duplicates, filters and erasures make the size unknown. A failure: the restore would begin anew after the disks have grown.
+- **Test:** `test_restore_disk_space.py`.
+- **Cost:** A restore needs 80 MiB to 8 GiB of free space. One replica of three can still fill up. A coordinator of 4.0 names no cause, and does not check the other replicas.

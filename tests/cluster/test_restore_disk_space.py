@@ -1,0 +1,84 @@
+"""Restores into nodes whose disks are too small for the backup."""
+
+import time
+
+import pytest
+
+from harness.cluster import reserve_cluster
+from harness.events import assert_stored_once, make_batch
+from harness.operations import (
+    get_operation,
+    limit_transfers,
+    run_operation,
+    save_bulk_events,
+    submit_operation,
+    wait_for_operation,
+)
+from harness.power_loss import find_skip_reason
+from harness.single_shard import NODE_NAMES
+from harness.small_disks import (
+    RESERVE_BYTES,
+    fill_disk,
+    free_disk,
+    reserve_cluster_with_small_disks,
+)
+from harness.units import MIB
+from harness.waiting import wait_until
+
+SKIP_REASON = find_skip_reason()
+pytestmark = pytest.mark.skipif(SKIP_REASON is not None, reason=str(SKIP_REASON))
+
+
+@pytest.fixture(scope="module")
+def backup(tmp_path_factory):
+    """Return the directory and the events of a backup of 16 MiB."""
+    directory = tmp_path_factory.mktemp("backup")
+    with reserve_cluster(directory / "source") as source:
+        source.bring_up("--shards", 1)
+        events = [event for _ in range(4) for event in save_bulk_events(source)]
+        run_operation(source, "backup", directory / "backups")
+    return directory / "backups", events
+
+
+@pytest.fixture
+def target(tmp_path):
+    with reserve_cluster_with_small_disks(tmp_path, NODE_NAMES, 300 * MIB) as cluster:
+        cluster.bring_up("--shards", 1)
+        yield cluster
+
+
+def start_restore_and_fill_disks(cluster, directory, node_names):
+    """The first task runs on node-2."""
+    operation_id = submit_operation(cluster, "restore", directory)
+    wait_until(
+        lambda: "hash ranges" in get_operation(cluster, operation_id)["activity"], "the task"
+    )
+    for name in node_names:
+        fill_disk(cluster, name, RESERVE_BYTES + 10 * MIB)
+    return operation_id
+
+
+@pytest.mark.parametrize("node_names", [NODE_NAMES, NODE_NAMES[:2]], ids=["all", "peers"])
+def test_restore_leaves_the_last_disk_space_to_writes(target, backup, node_names):
+    directory, events = backup
+    with limit_transfers(target):
+        operation_id = start_restore_and_fill_disks(target, directory, node_names)
+        time.sleep(1)
+    wait_until(
+        lambda: "waiting for disk space" in get_operation(target, operation_id)["activity"],
+        "the cause",
+    )
+    live_events = make_batch(10)
+    target.get_api().save_events(live_events)
+    for name in node_names:
+        free_disk(target, name)
+    wait_for_operation(target, operation_id)
+    assert_stored_once(target.get_api().export_events(), events + live_events)
+
+
+def test_restore_leaves_the_only_replica_without_disk_space(target, backup):
+    directory, events = backup
+    with limit_transfers(target):
+        operation_id = start_restore_and_fill_disks(target, directory, ["node-2"])
+    wait_for_operation(target, operation_id)
+    assert_stored_once(target.get_api().export_events(), events)
