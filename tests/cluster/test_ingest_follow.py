@@ -238,6 +238,36 @@ def test_malformed_csv_lines_cost_no_other_row(api, log, rotation_method):
     ]
 
 
+@pytest.mark.parametrize(
+    ("header", "is_rotated"),
+    [
+        ("tracking_number,scan_time,city,scan_type", False),
+        ("tracking_number,scan_time,city,scan_type", True),
+        ("Sendung,Zeit,Ort,Code", True),
+        ("2dock,shipment_id,event_time,city", False),
+    ],
+)
+def test_header_that_cannot_be_read_ends_the_previous_columns(api, log, header, is_rotated):
+    first_id, second_id = make_shipment_id(), make_shipment_id()
+    log.append_text(f"shipment_id,event_time,status,city\n{first_id},1772716680000,new,Bonn\n")
+    with log.follow_file("--rejects", log.rejects_path) as command:
+        wait_until(lambda: api.get_timeline(first_id)["events"], "the first row")
+        if is_rotated:
+            log.rotate_file("rename")
+        log.append_text(f"{header}\n{second_id},1772716680000,Bonn,new\n")
+        command.wait_for_exit(1)
+    assert header in command.read_stderr()
+    assert api.get_timeline(second_id)["events"] == []
+
+
+def test_header_that_prepends_a_column_replaces_the_previous_one(api, log):
+    events = make_timeline(2)
+    events[1] = {"dock": "a"} | events[1]
+    log.append_text("".join(encode_events([event], "csv") for event in events))
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, events)
+
+
 def test_line_that_ends_in_a_backslash_needs_only_its_stated_meaning(api, log):
     events = [event | {"path": "C:\\"} for event in make_timeline(2)]
     header, *rows = (

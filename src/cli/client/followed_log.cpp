@@ -1,5 +1,6 @@
 #include "cli/client/followed_log.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include "cli/client/batch_reader.h"
 #include "cli/client/log_source.h"
 #include "cli/client/rotation_tracker.h"
+#include "event/input/csv_cells.h"
 #include "event/json_text.h"
 #include "event/utf8.h"
 #include "process/output.h"
@@ -42,6 +44,30 @@ bool MayEndCutRow(std::string_view head, char delimiter) {
 
 bool IsJsonObject(std::string_view text) {
   return TrimTrailingWhitespace(text).ends_with('}') && Json::accept(text);
+}
+
+bool HasDigit(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isdigit); }
+
+// Whether line has the columns of header, and is no row: its time is a word, and it has no digit.
+bool IsUnknownHeader(std::string_view line, const CsvHeader& header) {
+  CsvCells row;
+  if (HasDigit(line) || header.time_indexes.empty() ||
+      !row.SplitCells(line, header.delimiter).ok() || row.GetCellCount() != header.columns.size()) {
+    return false;
+  }
+  const size_t index = header.time_indexes.front();
+  return index < row.GetCellCount() && !row.GetCells()[index].empty();
+}
+
+// Whether line, which has the required names, may start with a part of a row. A writer that
+// restarts within a row appends its header to it.
+bool MayStartWithRow(std::string_view line, const CsvHeader& header) {
+  if (line.ends_with(header.text)) {
+    const std::string_view prefix = line.substr(0, line.size() - header.text.size());
+    return HasDigit(prefix) || !prefix.ends_with(header.delimiter);
+  }
+  const std::string_view cell = line.substr(0, line.find_first_of(kCsvDelimiters));
+  return HasDigit(cell) && header.text.find(cell) == std::string::npos;
 }
 
 Status MakeSuspectLineError() {
@@ -194,6 +220,9 @@ class FollowedLog final : public BatchStream {
           first_line.size() < LogPrefix::kHeadSize / 2 && !IsJsonObject(first_line);
     } else if (position.format && !ParseDelimiterLine(first_line).value_or(std::nullopt) &&
                !ParseCsvHeader(first_line, std::nullopt, dialect_.layout).ok()) {
+      const StatusOr<CsvHeader> header =
+          ParseCsvHeader(previous.csv_header, previous.csv_delimiter, dialect_.layout);
+      if (header.ok() && IsUnknownHeader(first_line, *header)) return;  // The reader refuses it.
       position.csv_header = previous.csv_header;
       position.csv_delimiter = previous.csv_delimiter;
       const SharedTrackedFile& live = tracker_.GetDirectory().GetLiveFile();
@@ -294,13 +323,15 @@ class FollowedLog final : public BatchStream {
     InputDialect dialect = dialect_;
     dialect.format = BatchFormat::kCsv;
     dialect.last_skipped_line = reader_->GetNextLine();
-    // A writer that restarts within a row appends its header to it.
-    const bool has_same_header = line.ends_with(header->text);
     StatusOr<CsvHeader> new_header = ParseCsvHeader(line, std::nullopt, dialect.layout);
     InputBatch batch;
-    if (!has_same_header && new_header.ok()) {
+    CsvCells row;
+    const bool has_names = !CheckNoAppendedHeader(line, *header).ok() ||
+                           (row.SplitCells(line, header->delimiter).ok() &&
+                            !IsRepeatedHeader(line, row.GetCells(), *header).ok());
+    if (new_header.ok() && !MayStartWithRow(line, *header)) {
       dialect.csv_header = *std::move(new_header);
-    } else if (has_same_header || CheckNoAppendedHeader(line, *header).ok()) {
+    } else if (line.ends_with(header->text) || !has_names) {
       dialect.csv_header = *header;
       batch = MakeRejection(line, is_first_line_suspect_ ? MakeSuspectLineError() : error);
       if (HasNulRange(line)) ReportNulRange(dialect.last_skipped_line);
