@@ -20,12 +20,12 @@ def broker():
 @pytest.fixture
 def run_ingest(api, broker, tmp_path):
     @contextlib.contextmanager
-    def run_command(*flags):
+    def run_command(*flags, expected_exit_code=0):
         arguments = "ingest", *broker.flags, *flags, "--endpoint", api.url
         with start_waybill(tmp_path / "ingest", *arguments) as command:
             yield command
             command.process.terminate()
-            command.wait_for_exit()
+            command.wait_for_exit(expected_exit_code)
 
     return run_command
 
@@ -69,6 +69,18 @@ def test_deleted_transaction_markers_are_no_gap(api, broker, run_ingest):
         wait_for_commit(broker, 9)
     assert "gap" not in command.read_stderr()
     assert_stored(api, events)
+
+
+def test_deleted_records_of_a_partition_that_was_empty_are_a_gap(api, broker, run_ingest):
+    events = make_batch(3)
+    with run_ingest():
+        wait_until(lambda: broker.fetched_offset == -1, "the assignment")
+    broker.append_records(encode_records(events))
+    broker.first_offset = 2
+    with run_ingest(expected_exit_code=1) as command:
+        wait_for_commit(broker, 3)
+    assert "deleted the offsets 0 to 1 unread" in command.read_stderr()
+    assert_stored(api, events[2:])
 
 
 def test_record_that_replaces_a_committed_marker_is_stored(api, broker, run_ingest):

@@ -87,6 +87,7 @@ StatusOr<std::unique_ptr<BatchStream>> IngestInputs::OpenStream(size_t index) co
     KafkaOptions kafka = options.kafka;
     // A member of the real group would take partitions from its consumers.
     if (options.is_dry_run) kafka.group += ".dry-run";
+    kafka.is_dry_run = options.is_dry_run;
     return OpenKafkaStream(kafka, options.batch_size);
   }
   InputDialect file_dialect = dialect;

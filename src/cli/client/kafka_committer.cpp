@@ -232,10 +232,12 @@ RecordDigest ComputeRecordDigest(const rd_kafka_message_t& message) {
           ComputeChecksum(value, uint64_t(rd_kafka_message_timestamp(&message, nullptr)))};
 }
 
-KafkaCommitter::KafkaCommitter(rd_kafka_t& member, KafkaConsumer reader, std::string topic)
+KafkaCommitter::KafkaCommitter(rd_kafka_t& member, KafkaConsumer reader, std::string topic,
+                               bool commits_empty_partitions)
     : member_(member),
       reader_(std::move(reader)),
       topic_(std::move(topic)),
+      commits_empty_partitions_(commits_empty_partitions && StartsAtEarliestOffset(member)),
       read_timeout_ms_(kRequestTimeoutMs),
       thread_([this] { RunCommitLoop(); }) {}
 
@@ -275,13 +277,47 @@ void KafkaCommitter::RunCommitLoop() {
     }
     const bool is_idle_check_due = !is_last && steady_clock::now() >= idle_check_time;
     if (is_idle_check_due) idle_check_time = steady_clock::now() + kIdleCheckInterval;
-    if (!has_records && !is_idle_check_due) continue;
-    Status status = CommitVerifiedOffsets(is_idle_check_due);
+    if (!has_records && !is_idle_check_due && !is_last) continue;
+    Status status;
+    if (has_records || is_idle_check_due) status = CommitVerifiedOffsets(is_idle_check_due);
+    if (commits_empty_partitions_ && (is_idle_check_due || is_last) && status.ok()) {
+      status = CommitEmptyPartitions();
+    }
     if (!status.ok() && status != last_status) {
       PrintDiagnostic(fmt::format("kafka: {}: {}", topic_, EscapeText(GetMessage(status))));
     }
     last_status = std::move(status);
   }
+}
+
+Status KafkaCommitter::CommitEmptyPartitions() {
+  rd_kafka_topic_partition_list_t* assignment = nullptr;
+  RETURN_IF_ERROR(ConvertError(rd_kafka_assignment(&member_, &assignment), "get the partitions"));
+  const KafkaPartitionList partitions(assignment);
+  for (const auto& [partition, anchor] : last_anchors_) {
+    rd_kafka_topic_partition_list_del(partitions.get(), topic_.c_str(), partition);
+  }
+  if (partitions->cnt == 0) return OkStatus();
+  RETURN_IF_ERROR(ConvertError(rd_kafka_committed(&member_, partitions.get(), kRequestTimeoutMs),
+                               "get the committed offsets"));
+  const KafkaPartitionList commits(rd_kafka_topic_partition_list_new(partitions->cnt));
+  Status status;
+  for (const rd_kafka_topic_partition_t& entry : std::span(partitions->elems, partitions->cnt)) {
+    if (entry.err != RD_KAFKA_RESP_ERR_NO_ERROR || entry.offset >= 0) continue;
+    int64_t first_offset = 0;
+    int64_t end_offset = 0;
+    status = ConvertError(
+        rd_kafka_query_watermark_offsets(reader_.get(), topic_.c_str(), entry.partition,
+                                         &first_offset, &end_offset, kRequestTimeoutMs),
+        "get the first offset");
+    if (!status.ok()) break;  // Each timeout delays the commits of records.
+    // Above 0, retention may have deleted records that member has returned and that are not stored.
+    if (end_offset != 0) continue;
+    rd_kafka_topic_partition_list_add(commits.get(), topic_.c_str(), entry.partition)->offset = 0;
+  }
+  if (commits->cnt == 0) return status;
+  status.Update(ConvertError(rd_kafka_commit(&member_, commits.get(), /*async=*/0), "commit"));
+  return status;
 }
 
 Status KafkaCommitter::CommitVerifiedOffsets(bool includes_idle_partitions) {

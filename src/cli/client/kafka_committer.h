@@ -34,7 +34,8 @@ class KafkaCommitter {
  public:
   // member has subscribed to topic, and must outlive this. reader has not subscribed, reports the
   // end of a partition, and resets an invalid offset to the earliest.
-  KafkaCommitter(rd_kafka_t& member, KafkaConsumer reader, std::string topic);
+  KafkaCommitter(rd_kafka_t& member, KafkaConsumer reader, std::string topic,
+                 bool commits_empty_partitions);
   // Attempts a last commit, which waits for the broker without a limit.
   ~KafkaCommitter();
 
@@ -44,10 +45,14 @@ class KafkaCommitter {
  private:
   void RunCommitLoop();
   Status CommitVerifiedOffsets(bool includes_idle_partitions);
+  // Without a commit, a later command cannot tell that Kafka has deleted a partition's first
+  // records.
+  Status CommitEmptyPartitions();
 
   rd_kafka_t& member_;
   const KafkaConsumer reader_;
   const std::string topic_;
+  const bool commits_empty_partitions_;
   std::mutex mutex_;
   std::condition_variable stop_condition_;
   bool is_stopping_ = false;

@@ -188,11 +188,12 @@ StatusOr<std::vector<std::string>> SplitValues(std::string_view text) {
 
 class KafkaStream final : public BatchStream {
  public:
-  KafkaStream(KafkaConsumer consumer, KafkaConsumer reader, std::string topic,
+  KafkaStream(KafkaConsumer consumer, KafkaConsumer reader, const KafkaOptions& options,
               size_t max_event_count)
       : consumer_(std::move(consumer)),
-        topic_(std::move(topic)),
-        committer_(std::make_unique<KafkaCommitter>(*consumer_, std::move(reader), topic_)),
+        topic_(options.topic),
+        committer_(std::make_unique<KafkaCommitter>(*consumer_, std::move(reader), topic_,
+                                                    !options.is_dry_run)),
         max_event_count_(max_event_count) {}
   ~KafkaStream() override {
     if (next_poll_.valid()) next_poll_.wait();
@@ -403,7 +404,7 @@ StatusOr<std::unique_ptr<BatchStream>> OpenKafkaStream(const KafkaOptions& optio
   ASSIGN_OR_RETURN(KafkaConsumer reader, CreateReader(*config));
   ASSIGN_OR_RETURN(KafkaConsumer consumer, CreateConsumer(std::move(config)));
   RETURN_IF_ERROR(SubscribeToTopic(*consumer, options.topic));
-  return std::make_unique<KafkaStream>(std::move(consumer), std::move(reader), options.topic,
+  return std::make_unique<KafkaStream>(std::move(consumer), std::move(reader), options,
                                        max_event_count);
 }
 

@@ -15,6 +15,7 @@ struct KafkaOptions {
   std::string group;
   std::string settings_path;          // Of a file with such lines as settings has.
   std::vector<std::string> settings;  // Each is KEY=VALUE, for librdkafka.
+  bool is_dry_run = false;            // It commits no offset of an empty partition either.
 };
 
 // A record's value is JSON: objects, or arrays of them. The group's offset passes a record only
