@@ -211,8 +211,10 @@ StatusOr<bool> RotationTracker::SkipCopyOfLiveFile(TrackedFile& tracked, bool is
   ASSIGN_OR_RETURN(const bool has_same_ends,
                    live->file->HasEnds(MakeLogPrefix(size, file.GetHead(), file.GetTail())));
   if (!has_same_ends) return false;
-  // Each comparison reads both files, so a growing copy gets none.
-  if (!directory_.IsUnchangedFor(file.GetStatus(), tracked.change_time, kCompletionDelay)) {
+  // Each comparison reads both files, so a growing copy gets none. Later files must not pass one
+  // that has been live itself.
+  if (!tracked.was_live &&
+      !directory_.IsUnchangedFor(file.GetStatus(), tracked.change_time, kCompletionDelay)) {
     return true;
   }
   const LogFileVersion version = GetLogFileVersion(file.GetStatus());

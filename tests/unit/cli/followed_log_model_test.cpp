@@ -321,7 +321,7 @@ TEST(FollowedLogModelTest, EveryLineIsSentOrItsGapIsReported) {
 }
 
 TEST(FollowedLogModelTest, SeedsThatHaveFailedPass) {
-  for (const uint64_t seed : {9'004'113}) {
+  for (const uint64_t seed : {9'004'113, 9'203'150}) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     FollowRun(seed).RunScenario();
   }
