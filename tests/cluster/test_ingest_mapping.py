@@ -107,6 +107,14 @@ def test_example_of_the_manual(tmp_path):
     assert output == read_code_blocks("mappings.md", "ndjson")
 
 
+def test_joined_customer_id_needs_all_parts_or_none(tmp_path):
+    mapping = '[fields]\nshipment_id = "id"\nevent_time = "t"\ncustomer_id = ["region", "account"]'
+    rows = "".join(f"S,1772716680000,{parts}\n" for parts in ("EU,17", ",17", "EU,", ","))
+    result = map_text(tmp_path, mapping, "id,t,region,account\n" + rows, "--on-invalid=report")
+    assert [event.get("customer_id") for event in decode_ndjson(result.stdout)] == ["EU 17", None]
+    assert result.stderr.count("is missing, null or empty") == 2
+
+
 def test_values_keep_their_digits_and_structure(tmp_path):
     mapping = '[fields]\nshipment_id = "id"\nevent_time = "t"\nsize = "a.b[1]"\nall = "a.b"'
     text = '{"id": 123456789012345678901234, "t": 1772716680000, "a.b": [{"c": null}, 0.10000000000000000001]}'  # noqa: E501

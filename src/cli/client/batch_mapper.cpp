@@ -204,14 +204,13 @@ Status BatchMapper::AppendValue(const FieldMapping& field, const PayloadNode& ev
       is_join || !field.translations.empty() || payloads_->format == BatchFormat::kCsv ||
       (field.name == kFieldNames[kEventTimeIndex] && !mapping_.time_formats.empty());
   std::string text;
+  const MappingPath* absent_path = nullptr;
   for (const MappingPath& path : field.paths) {
     ASSIGN_OR_RETURN(const PayloadNode* const value, FindValue(path, event));
     if (value == nullptr || value->kind == Kind::kNull ||
         (value->kind == Kind::kString && value->text.empty())) {
-      // The other parts alone could be the id of another shipment.
-      if (!is_join || field.name != kFieldNames[kShipmentIdIndex]) continue;
-      return MakeError(StatusCode::kInvalidArgument, "{} is missing, null or empty",
-                       QuoteText(path.text));
+      if (absent_path == nullptr) absent_path = &path;
+      continue;
     }
     if (!needs_text) {
       value->AppendJson(json);
@@ -226,6 +225,13 @@ Status BatchMapper::AppendValue(const FieldMapping& field, const PayloadNode& ev
     }
     field.AppendPart(part, text);
     if (!is_join) break;
+  }
+  // The other parts alone could be the id of another shipment, or of a customer with a limited key.
+  const bool needs_all_parts =
+      field.name == kFieldNames[kShipmentIdIndex] || (field.name == "customer_id" && !text.empty());
+  if (is_join && needs_all_parts && absent_path != nullptr) {
+    return MakeError(StatusCode::kInvalidArgument, "{} is missing, null or empty",
+                     QuoteText(absent_path->text));
   }
   return text.empty() ? OkStatus() : AppendText(field, text, json);
 }
