@@ -220,3 +220,9 @@ def test_bench(shared_cluster):
 )
 def test_empty_argument_does_not_select_the_default(arguments):
     assert "the value is empty" in run_waybill(*arguments.split(), "", expected_exit_code=2).stderr
+
+
+@pytest.mark.parametrize("flag", ["--fields ,", "--fields=,"])
+def test_list_without_items_does_not_take_the_next_flag(flag):
+    arguments = f"keys create --role read {flag} --where=customer_id=C1".split()
+    assert "the list has no item" in run_waybill(*arguments, expected_exit_code=2).stderr

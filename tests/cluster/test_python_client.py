@@ -149,6 +149,17 @@ def test_misuse_is_refused(client):
             call()
 
 
+def test_column_names_of_a_table_are_not_erased(client):
+    class DataFrame:
+        columns = ("shipment_id",)
+
+        def __iter__(self):
+            return iter(self.columns)
+
+    with pytest.raises(TypeError, match="pass its id column"):
+        client.erase_shipments(DataFrame())
+
+
 def test_only_unsaved_events_are_sent_again():
     events, bodies = make_batch(4), []
     error = {"message": "no quorum", "retryable": True}

@@ -94,8 +94,16 @@ void CheckFlagValues(const CLI::App& command, std::span<const char* const> argum
     const std::string_view name = arguments[index - 1];
     if (name == "--") return;
     const std::string_view value = arguments[index];
-    const CLI::Option* const flag = find_flag(name);
-    if (flag == nullptr || flag->get_items_expected_max() == 0) continue;
+    const size_t equals_index = name.find('=');
+    const CLI::Option* const flag = find_flag(name.substr(0, equals_index));
+    const bool is_joined = equals_index != std::string_view::npos;
+    // CLI11 drops the empty items of a list, and then takes the next argument for its value.
+    const std::string_view items = is_joined ? name.substr(equals_index + 1) : value;
+    if (flag != nullptr && !items.empty() &&
+        items.find_first_not_of(flag->get_delimiter()) == std::string_view::npos) {
+      throw CLI::ValidationError(flag->get_name(), "the list has no item");
+    }
+    if (flag == nullptr || is_joined || flag->get_items_expected_max() == 0) continue;
     if (find_flag(value.substr(0, value.find('='))) == nullptr) continue;
     throw CLI::ValidationError(std::string(name),
                                fmt::format("expected a value, got the flag {}", value));

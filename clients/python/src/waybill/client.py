@@ -25,6 +25,8 @@ MAX_ID_COUNT = 1000  # In one request.
 def _split_ids(shipment_ids: Iterable[str]) -> list[list[str]]:
     if isinstance(shipment_ids, str | bytes | bytearray):
         raise TypeError(f"shipment_ids must be an iterable of ids, got the string {shipment_ids!r}")
+    if hasattr(type(shipment_ids), "columns"):  # A data frame iterates over their names.
+        raise TypeError("shipment_ids must be an iterable of ids, got a table; pass its id column")
     ids = list(dict.fromkeys(shipment_ids))
     return [ids[index : index + MAX_ID_COUNT] for index in range(0, len(ids), MAX_ID_COUNT)]
 
