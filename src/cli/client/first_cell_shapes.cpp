@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <bit>
 
 namespace waybill {
 namespace {
@@ -49,8 +50,11 @@ bool FirstCellShapes::MayBeCutRow(std::string_view row, char delimiter) const {
   const bool may_be_suffix = starts_with_inner_byte &&
                              (suffix_size_masks[GetMaskIndex(row)] & size_bit) != 0 &&
                              !StartsWithDate(row);
-  return (may_be_suffix || (size_masks[GetMaskIndex(row)] & size_bit) == 0) &&
-         (size_masks[0] | size_masks[1]) >> 1 >= size_bit;
+  return (may_be_suffix ||
+          (starts_with_inner_byte && std::popcount(size_masks[GetMaskIndex(row)]) > 1) ||
+          (size_masks[GetMaskIndex(row)] & size_bit) == 0) &&
+         ((size_masks[0] | size_masks[1]) >> 1 >= size_bit ||
+          std::popcount(size_masks[GetMaskIndex(row)]) > 1);
 }
 
 }  // namespace waybill
