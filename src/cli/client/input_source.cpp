@@ -65,10 +65,7 @@ class FileSource final : public InputSource {
   Status CheckUnterminatedRow() const override {
     WaitForChangeAge(status_, absl::Seconds(1));
     RETURN_IF_ERROR(CheckUnchanged());
-    if (!ProbeWriter(file_).value_or(false)) {
-      return absl::InvalidArgumentError(
-          "the last row has no line end, so it may be truncated; if it is complete, append one");
-    }
+    if (!ProbeWriter(file_).value_or(false)) return OkStatus();
     return absl::AbortedError(
         "the last row has no line end, and the file is open for writing, so this row may be "
         "truncated; ingest it again once its writer has closed it");
