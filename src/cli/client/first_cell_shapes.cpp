@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
-#include <bit>
 
 namespace waybill {
 namespace {
@@ -50,11 +49,8 @@ bool FirstCellShapes::MayBeCutRow(std::string_view row, char delimiter) const {
   const bool may_be_suffix = starts_with_inner_byte &&
                              (suffix_size_masks[GetMaskIndex(row)] & size_bit) != 0 &&
                              !StartsWithDate(row);
-  return (may_be_suffix ||
-          (starts_with_inner_byte && std::popcount(size_masks[GetMaskIndex(row)]) > 1) ||
-          (size_masks[GetMaskIndex(row)] & size_bit) == 0) &&
-         ((size_masks[0] | size_masks[1]) >> 1 >= size_bit ||
-          std::popcount(size_masks[GetMaskIndex(row)]) > 1);
+  return (may_be_suffix || (size_masks[GetMaskIndex(row)] & size_bit) == 0) &&
+         (size_masks[0] | size_masks[1]) >> 1 >= size_bit;
 }
 
 }  // namespace waybill
