@@ -40,6 +40,11 @@ so more may remain. My wrong guesses, which it found:
 - A file that had been idle for 5 s without a lease owed nothing. Its writer then continued during a stop. Now it must be deleted too.
 - The rest of a cut row can pass over an empty file.
 
+Of about 45,000 later seeds, from 9,000,000 on, four failed. Two were [old](bugs/follow-copy-forgets-gap.md) [bugs](bugs/follow-defers-rotated-file.md), now fixed. Two still fail:
+
+- 9,004,736 also fails without these changes. It stores one valid CSV row after the next rows. The row is the first after a `copytruncate`, so it was probably rejected first; I did not confirm that.
+- 9,301,119 gives the designed result of [withholding](#another-writers-scans2log), which the model does not permit: a gap that names `scans.1.log`. The log's first rotation was deleted during a stop, and a backup had the known text.
+
 The model permits a false gap and reordering in one case: `copytruncate` of a file whose successor has the same head and tail.
 
 ## The rest of a row after `copytruncate`
@@ -53,6 +58,18 @@ The model permits a false gap and reordering in one case: `copytruncate` of a fi
 | Reject it if its first cell is shorter than an earlier one, and none had its shape | The shape is the size, and whether the first byte is a digit. It stored `23` of `123` beside `45`. |
 | The same, or if a longer one had its first byte at a later offset | A tester showed that it rejected a valid row at most rotations: quoted ids, times, and `794698123456` beside `1Z999AA10123456784`. |
 | **The same, if a suffix also had its shape, and it is no date** | Chosen. A closing quote does not count. It still stores `2026-03-01-0042` of `RET-2026-03-01-0042`, and a rest that has a digit where the earlier cells had a letter. Ids of one width, and ids such as `S45` and `S123`, cost nothing. With `45` and `123`, a valid `45` is rejected and saved. |
+
+The rest of an id that is longer than every earlier one stays. I built a rule for it, and reverted it: the commit "Try suspecting every first cell of a log with several id sizes".
+It passes `test_cut_row_of_the_longest_id_so_far_is_not_stored`. The table has 100,000 simulated truncations, 100 rows apart, with the next id whole and cut at each offset.
+
+| ids | valid rows rejected, now | with that rule | cut rows stored, now | with that rule |
+|---|---|---|---|---|
+| a counter | 0% | 100% | 6 of 588,895 | 0 |
+| random, below a million | 10% | 100% | 0 | 0 |
+| 12 or 15 digits | 50% | 100% | 0 | 0 |
+| 12 digits | 0% | 0% | 0 | 0 |
+
+So it would move a valid event to the rejects file at every rotation, to catch a cut that hits the one row at which the ids get longer.
 
 The shapes are six words in the position. I first sampled 64 lines of each batch, and a
 tester showed both errors: a backlog's later shapes were missed, and a line within a quoted cell counted as a row.

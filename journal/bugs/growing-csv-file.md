@@ -25,3 +25,6 @@ that was cut and then closed is a [limit](../../docs/guarantees.md#limits), and 
   file without a last line end, and was not tried.
 - **A size at a block boundary:** A full disk, a killed copy and a killed writer with a stdio buffer leave a multiple of 4,096 bytes. Such an
   uncompressed file now needs a last line end (`test_last_row_that_ends_at_a_block_boundary_needs_a_line_end`). That refuses the last row of one in 4,096 complete files without one.
+  After SIGKILL, `awk` and `cp` left such a size in 10 of 10 runs each, and Python's `write` of whole rows left a line end. A download can end anywhere.
+- **Refusing every such row:** Built and reverted, as the commit "Try refusing every last CSV row without a line end". It passes the expected failure, and refuses every
+  complete file without a last line end, which RFC 4180 and the manual allow. `LastCsvRowNeedsALineEndOnlyInAPipe` showed that.
