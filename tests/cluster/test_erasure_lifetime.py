@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import time
 
 import pytest
 
@@ -13,7 +14,7 @@ from harness.erasure import erase_shipments, make_secret_events, retract_events
 from harness.etcd import erase_etcd
 from harness.events import TIME_FORMAT, make_batch
 from harness.known_issues import expect_known_issue, mark_known_issue
-from harness.operations import run_operation
+from harness.operations import add_node_beside, run_operation, submit_operation, wait_for_operation
 from harness.releases import get_previous_binary
 from harness.retention import DAY, get_current_time, make_aged_events, save_merged_events
 from harness.single_shard import NODE_NAMES, list_entries, merge_insert_parts
@@ -170,6 +171,22 @@ def accept_lost_erasures(cluster):
 def test_accept_loss_keeps_the_erasures_that_a_replica_has_loaded(cluster):
     kept_events = lose_erasures(cluster)
     assert accept_lost_erasures(cluster) == kept_events
+
+
+def test_replicas_with_lost_erasures_stay_until_accept_loss_has_applied_them(cluster):
+    kept_events = lose_erasures(cluster)
+    wait_for_lost_part(cluster)
+    parts = cluster.run_json_command("accept-loss", "--shard=1", "--dry-run")["parts"]
+    # The first request of the command removes the part, and only the later ones salvage it.
+    body = {"shard": 1, "parts": [part["id"] for part in parts], "confirm": True}
+    cluster.get_api().run_query("/v1/parts/accept-loss", body).parse_json(200)
+    for name in NODE_NAMES:
+        add_node_beside(cluster, name)
+    operation_ids = [submit_operation(cluster, "node", "drain", name) for name in NODE_NAMES]
+    time.sleep(8)  # Enough to move every replica.
+    assert accept_lost_erasures(cluster) == kept_events
+    for operation_id in operation_ids:
+        wait_for_operation(cluster, operation_id)
 
 
 def test_accept_loss_applies_the_lost_erasures_to_salvaged_events(cluster):

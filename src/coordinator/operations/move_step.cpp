@@ -108,6 +108,16 @@ bool CanBeComplete(const ClusterView& view, const ReplicaView& replica) {
   return view.nodes[replica.GetNodeId()].is_disk_full ? replica.IsComplete() : replica.IsReady();
 }
 
+// The other replicas are complete up to the marking of subject, so such a part is pending.
+// `accept-loss` needs the erasures of it that subject has in memory, and a new replica has none.
+bool MayBeNeededForSalvage(const ShardView& shard, const ReplicaView& subject) {
+  return subject.IsCaughtUp() &&
+         std::ranges::any_of(shard.replicas, [&](const ReplicaView& replica) {
+           return &replica != &subject && replica.IsReady() &&
+                  !replica.report->unavailable_parts().empty();
+         });
+}
+
 // Marks and then releases subject. successor_id is the node that takes over, or 0.
 StepDecision DecideRetirement(const ClusterView& view, const ShardView& shard,
                               const ReplicaView& subject, NodeId successor_id,
@@ -140,6 +150,9 @@ StepDecision DecideRetirement(const ClusterView& view, const ShardView& shard,
   if (subject.IsActive()) {
     return {MakeShardChange(proto::SHARD_CHANGE_KIND_MARK_LEAVING, shard, node_id),
             StepOutcome::kUnchanged, std::move(activity)};
+  }
+  if (MayBeNeededForSalvage(shard, subject)) {
+    return MakeWaitForRepair(shard, "a part has no intact copy; see `waybill status`");
   }
   return {MakeChangeWithEvidence(view, proto::SHARD_CHANGE_KIND_RELEASE, shard, subject), outcome,
           std::move(activity)};
