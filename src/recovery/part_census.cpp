@@ -6,6 +6,7 @@
 
 #include "manifest/accepted_loss.h"
 #include "manifest/quorum.h"
+#include "part/erasure_set.h"
 #include "recovery/hash_range_set.h"
 
 namespace waybill {
@@ -164,6 +165,26 @@ PartAccount PartCensus::AccountForParts() const {
     }
   }
   return account;
+}
+
+std::map<PartId, PartInfo> PartCensus::ListInsertsBesideErasures() const {
+  std::map<PartId, PartInfo> parts;
+  const auto has_erasures = [](const auto& element) {
+    return element.second.info && HasErasureRows(*element.second.info);
+  };
+  if (std::ranges::none_of(unlisted_parts_, has_erasures)) return parts;
+  for (const Journal& journal : journals_) {
+    for (const ManifestEntry& entry : journal.entries) {
+      const PartId id = entry.part.id;
+      if (id.GetOrigin() == PartOrigin::kInsert && HasIntactCopy(id)) parts.emplace(id, entry.part);
+    }
+  }
+  for (const proto::SurveyReplicaResponse& replica : replicas_) {
+    for (const proto::SurveyedJournal& journal : replica.journals()) {
+      for (const proto::PartId& id : journal.retired_parts()) parts.erase(FromProto(id));
+    }
+  }
+  return parts;
 }
 
 std::vector<ManifestEntry> PartCensus::ListAcceptedLosses() const {

@@ -47,6 +47,10 @@ class PartCensus {
   void ApplyCoordinatorStates(std::span<const proto::InspectLogResponse> logs);
 
   PartAccount AccountForParts() const;
+  // The intact insert parts that any journal lists and none retires, if an unlisted part has
+  // erasures. After a fork of the log, they may have the events that prove such an erasure's
+  // failure.
+  std::map<PartId, PartInfo> ListInsertsBesideErasures() const;
   // As Manifest::GetLosses.
   std::vector<ManifestEntry> ListAcceptedLosses() const;
   // Whether a journal lists or retires the part.

@@ -152,6 +152,8 @@ Task<StatusOr<ManifestPlan>> ReplicaSurvey::PlanManifests(
     selector.AddShard(FromProto(shard.hash_range()), census.ListIntactFiles(account.needed_parts));
     plan.accepted_losses[shard.id()] = census.ListAcceptedLosses();
     needed_parts[shard.id()] = std::move(account.needed_parts);
+    // The events of pending parts are inserted before any erasure.
+    needed_parts[shard.id()].merge(census.ListInsertsBesideErasures());
     // ClusterSurvey::CheckAbsentReplicas has decided on a shard with an absent or emptied replica.
     if (shard.restoring_replica_ids_size() < shard.replicas_size()) continue;
     // A power loss can erase the journal entry of an insert, but not its holders' copies.

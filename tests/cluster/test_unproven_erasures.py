@@ -9,7 +9,7 @@ import time
 import pytest
 
 from harness.clocks import WRONG_CLOCK_PATH
-from harness.disk_faults import list_part_files, list_segment_files
+from harness.disk_faults import copy_directory, list_part_files, list_segment_files
 from harness.erasure import erase_shipments
 from harness.etcd import erase_etcd
 from harness.events import make_batch, make_event
@@ -108,6 +108,36 @@ def erase_after_refused_events(cluster):
     erase_shipments(api, ["S1"], to=TO_TIME)
     crash_processes(cluster, pids)
     return other_names
+
+
+@pytest.mark.soak
+def test_rollback_hides_no_event_that_followed_a_refused_erasure(cluster, tmp_path):
+    """The later events have far lower commit versions than the erasure."""
+    cluster.get_api().save_events(EVENTS[:5])
+    directories = {name: cluster.get_data_directory(name) for name in cluster.list_processes()}
+    cluster.run_command("local", "down")
+    for name, directory in directories.items():
+        copy_directory(directory, tmp_path / name)
+    cluster.bring_up()
+    for _ in range(400):
+        cluster.get_api().save_events(make_batch(1))
+    time.sleep(2)  # The replicas journal them.
+    writer_name = get_writer_name(cluster)
+    other_names = sorted({*NODE_NAMES} - {writer_name})
+    with cluster.pause_processes(*other_names):
+        cluster.get_api(writer_name).send_request(*ERASE_REQUEST).parse_error(503)
+        cluster.kill_processes(*directories)
+    del directories[writer_name]
+    for name, directory in directories.items():
+        copy_directory(tmp_path / name, directory)
+    time.sleep(5)
+    cluster.start_processes(*directories)
+    api = cluster.get_api(other_names[0])
+    api.save_events(EVENTS[5:])
+    erase_etcd(cluster)
+    cluster.start_processes(writer_name)
+    cluster.run_command("recover")
+    assert api.get_timeline("S1")["events"] == EVENTS
 
 
 def test_recover_reports_an_erasure_that_it_omits_beside_a_slow_clock(cluster):
