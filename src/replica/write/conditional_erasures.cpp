@@ -38,14 +38,6 @@ struct ErasureCheck {
 // has committed in the erasure's own epoch, and not in the present confirmation.
 bool IsLaterEvent(const ErasureCheck& check, const Candidate& candidate, const CheckedPart& part,
                   RowStamp event) {
-  // A reinserted event whose writer knew fewer records than a whole chain before the erasure.
-  constexpr uint64_t kChainLength = 8;
-  const uint64_t erasure_epoch = GetEpoch(candidate.commit_version);
-  if (!check.is_recovered && erasure_epoch < check.epoch && part.last_epoch == check.epoch &&
-      GetEpoch(event.commit_version) == erasure_epoch &&
-      event.commit_version + kChainLength < candidate.commit_version) {
-    return false;
-  }
   if (int64_t(event.order_version) >= candidate.min_order_version) return true;
   if (candidate.commit_version == 0 || event.commit_version < candidate.commit_version)
     return false;
