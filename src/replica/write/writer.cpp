@@ -181,10 +181,6 @@ Task<StatusOr<proto::WriteResponse>> Writer::WriteRows(proto::WriteRequest& requ
     CO_RETURN_IF_ERROR(batch->KeepCommitVersions({versions.data(), size_t(versions.size())}));
   }
   batch->erasure_evidence = request.erasure_evidence();
-  // Release 4.0 sends neither evidence nor commit versions with the erasures that it restores.
-  if (request.is_restore() && request.commit_versions().empty() && batch->HasInputErasures()) {
-    batch->erasure_evidence = proto::ERASURE_EVIDENCE_UNDECIDED;
-  }
   if (request.has_erasure_check_version() ||
       batch->erasure_evidence != proto::ERASURE_EVIDENCE_CERTAIN) {
     batch->erasure_check_version = request.erasure_check_version();
