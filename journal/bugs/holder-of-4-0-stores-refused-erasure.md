@@ -17,8 +17,9 @@
 No command of 4.1 is involved when a node of 4.0 returns after a recovery, or repeats its undecided parts after a restart of all coordinators.
 `test_late_holder_of_4_0_stores_no_refused_erasure` expects to fail. The commands also miss an entry without a readable footer, and `recover` one of an earlier epoch.
 
-A writer of 4.1 could treat the erasures of such a sender as undecided. That was rejected by reasoning:
+A writer of 4.1 that treats the erasures of such a sender as undecided was built and reverted ("Try doubting the erasures that a node of 4.0 restores").
+It kept the events in 0 of 5 returns after a recovery, and in 2 of 4 restarts of the cluster. The holder of a refused part is the shard's preferred
+writer, so it takes over and stores the erasure itself. By reading, it has two further faults:
 
-- The holder of a refused part is usually the shard's preferred writer, and then stores it without asking anyone.
 - Release 4.0 sends up to 256 KiB of erasures in one request, and the writer's check is sized for 64. A request that always times out would keep the shard from serving.
 - That sender raises no erasure above the events of its own chain, so the writer would [omit acknowledged ones](unproven-erasures-beside-4-0.md).

@@ -12,3 +12,14 @@
 ## Still open
 
 The erasure is omitted all the same. `test_refused_event_defeats_no_erasure_beside_a_slow_clock` expects to fail.
+
+Letting the commit versions decide was built and reverted ("Try commit versions against a slow clock in a recovery"). A reinserted event was no proof if its
+commit version was in the erasure's epoch, and lower by more than a chain's length of 8.
+
+| history, 3 runs each | order versions | that rule |
+|---|---|---|
+| A refused event, then an acknowledged erasure from a slow clock | The erasure is omitted, and reported. | Right. |
+| A refused erasure, a rollback of the log, then acknowledged events | Right. | 0 of 10 events remain. |
+
+In both, the event has the higher order version and the far lower commit version, so no margin separates them. The second needs no wrong clock, and its loss
+cannot be repaired. Its test is `test_rollback_hides_no_event_that_followed_a_refused_erasure`, which also [found a bug](refused-erasure-after-a-fork.md).
