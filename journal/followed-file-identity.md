@@ -40,10 +40,15 @@ so more may remain. My wrong guesses, which it found:
 - A file that had been idle for 5 s without a lease owed nothing. Its writer then continued during a stop. Now it must be deleted too.
 - The rest of a cut row can pass over an empty file.
 
-Of about 45,000 later seeds, from 9,000,000 on, four failed. Two were [old](bugs/follow-copy-forgets-gap.md) [bugs](bugs/follow-defers-rotated-file.md), now fixed. Two still fail:
+Of 75,000 later seeds, from 9,000,000 on, ten failed:
 
-- 9,004,736 also fails without these changes. It stores one valid CSV row after the next rows. The row is the first after a `copytruncate`, so it was probably rejected first; I did not confirm that.
-- 9,301,119 gives the designed result of [withholding](#another-writers-scans2log), which the model does not permit: a gap that names `scans.1.log`. The log's first rotation was deleted during a stop, and a backup had the known text.
+| seeds | result |
+|---|---|
+| 9,004,113 and 9,203,150 | Two [old](bugs/follow-copy-forgets-gap.md) [bugs](bugs/follow-defers-rotated-file.md), now fixed. |
+| 9,301,119 and 9,406,194 | My [withholding](#another-writers-scans2log) gave a gap for the log's own rotations, because a backup had the text of the deleted first one. A backup no longer counts there. |
+| 9,404,935 | The false gap of [an absent number](#an-absent-number), with a timeout of 10 s. It is now 20 s, which makes that rarer and does not remove it. |
+| 9,513,478, 9,516,742 and 9,518,556 | They still fail, as before these changes: the rest of a CSV row is stored. Each has stops, and rotated files that are soon deleted. I did not find the cause. |
+| 9,004,736 and 9,519,214 | They still fail, as before: a valid CSV row after a `copytruncate` is stored after the next rows, and a false gap. Not analysed. |
 
 The model permits a false gap and reordering in one case: `copytruncate` of a file whose successor has the same head and tail.
 
@@ -99,7 +104,7 @@ A reviewer showed that logrotate's numbers do count the rotations. If the file t
 |---|---|
 | Numbers ascend, and the oldest files are deleted | No check if a lower number is older, or a higher one newer. |
 | `start 0` or `start 5` | The checkpoint has the number of the newest rotated file. Below the lowest present number, only a start of 0 or 1 is assumed. |
-| A restart while logrotate renumbers | The command waits until the absence is 10 s old, by its clock or the known file's change time. |
+| A restart while logrotate renumbers | The command waits until the absence is 20 s old, by its clock or the known file's change time. |
 
 A `prerotate` script that fails or takes longer can still cause a false gap, as can `start 2` at the first rotation. Dates remain undecidable.
 
@@ -123,6 +128,6 @@ The evidence is one of these, and the checkpoint keeps the result:
 
 - A file with such a name is compressed, or has the inode or the first whole record of a file that was live.
 - The live file is empty after a stop, and was truncated within a second of that file's last write.
-- A file of this log is missing, and such a name is new. The missing file may be the oldest of several rotations. This and equal first records can still admit another writer's log.
+- A file of this log is missing or is only in a backup, and such a name is new. The missing file may be the oldest of several rotations. This and equal first records can still admit another writer's log.
 
 With logrotate in 36 configurations, four runs each and up to three rotations in each stop, no event was lost or foreign. The only gaps were one in each of the six configurations with another writer.

@@ -5,6 +5,6 @@ Found by an independent model tester. A reviewer showed the evidence.
 - **Symptom.** The file's events were missing, with exit code 0. If it ended within a CSV row's first cell, the rest was stored as a row.
 - **Cause.** Only a file that the checkpoint knew could be missed.
 - **Fix.** An absent number below that of the known file is a gap. See [followed-file-identity.md](../followed-file-identity.md#an-absent-number).
-- **Cost.** One optional member in a checkpoint. A restart waits up to 10 s if a number is absent.
+- **Cost.** One optional member in a checkpoint. A restart waits up to 20 s if a number is absent.
 - **Open.** Dates as names leave no evidence: `test_log_that_is_written_and_deleted_during_a_stop_is_a_gap` is expected to fail.
 - **Tests.** `test_numbered_file_that_is_written_and_deleted_during_a_stop_is_a_gap`, `AbsentNumberOfALaterFileIsAGap`, and two unit tests against false gaps.

@@ -11,7 +11,7 @@ constexpr std::chrono::seconds kCompletionDelayWithoutLease(5);
 constexpr std::chrono::seconds kScanFailureTimeout(10);
 // logrotate increments the numbers one by one, and runs its prerotate script before it takes the
 // first.
-constexpr std::chrono::seconds kRenumberingTimeout(10);
+constexpr std::chrono::seconds kRenumberingTimeout(20);
 
 // Keeps some of the latest positions, which bound what is sent again from a shorter copy.
 void AddEarlierPosition(TrackedFile& tracked, const FollowPosition& position) {
@@ -320,6 +320,10 @@ StatusOr<bool> RotationTracker::AccountForMissingFiles() {
     for (auto heir = heirs.begin(); heir != heirs.end() && !has_text; ++heir) {
       ASSIGN_OR_RETURN(has_text, HasTextOf(**heir, *missing));
       if (!has_text) continue;
+      // A backup does not show under which name the file was rotated.
+      const bool may_be_backup =
+          (*heir)->id != missing->id && ((*heir)->is_finished || (*heir)->path.ends_with("old"));
+      if (missing->is_live && may_be_backup && directory_.AcceptWithheldFiles()) return false;
       const bool precedes_stop = missing->path.empty();
       if (missing->is_live && precedes_stop && !CheckLaterNumbers(**heir)) return false;
       InheritProgress(**heir, *missing);

@@ -321,7 +321,7 @@ TEST(FollowedLogModelTest, EveryLineIsSentOrItsGapIsReported) {
 }
 
 TEST(FollowedLogModelTest, SeedsThatHaveFailedPass) {
-  for (const uint64_t seed : {9'004'113, 9'203'150}) {
+  for (const uint64_t seed : {9'004'113, 9'203'150, 9'301'119, 9'406'194}) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     FollowRun(seed).RunScenario();
   }
