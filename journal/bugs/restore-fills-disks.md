@@ -5,6 +5,8 @@
 - **Cause:** Attaches reserved their space like merges, which may use the reserve, and inserted rows stopped only when the clients' did.
 - **Fix:** A restore leaves the margin that indexes leave. Its node checks its own disk before each part or batch. The coordinator, which knows all disks,
   runs the task only on a replica with that margin and only while two have it, and names the wait.
+- **A gap in that fix:** Another tester gave the task's node a larger disk. The restore passed the others' margin of 64 MiB before their reports had stopped it.
+  Within 4 GiB of the margin, the task no longer runs on the replica with clearly the most space, so its own check protects a quorum.
 - **Rejected, by reasoning:** A refusal at the start: duplicates, filters and erasures make the size unknown. A failure: the restore would begin anew after the disks have grown.
 - **Test:** `test_restore_disk_space.py`.
 - **Cost:** A restore needs 80 MiB to 8 GiB of free space. One replica of three can still fill up. A coordinator of 4.0 names no cause, and does not check the other replicas.

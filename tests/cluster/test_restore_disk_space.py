@@ -7,6 +7,7 @@ import pytest
 from harness.cluster import reserve_cluster
 from harness.events import assert_stored_once, make_batch
 from harness.operations import (
+    get_nodes,
     get_operation,
     limit_transfers,
     run_operation,
@@ -27,6 +28,8 @@ from harness.waiting import wait_until
 
 SKIP_REASON = find_skip_reason()
 pytestmark = pytest.mark.skipif(SKIP_REASON is not None, reason=str(SKIP_REASON))
+
+MARGIN_BYTES = 64 * MIB
 
 
 @pytest.fixture(scope="module")
@@ -58,22 +61,40 @@ def start_restore_and_fill_disks(cluster, directory, node_names):
     return operation_id
 
 
+def assert_restore_waits_for_space(cluster, operation_id, node_names, events):
+    wait_until(
+        lambda: "waiting for disk space" in get_operation(cluster, operation_id)["activity"],
+        "the cause",
+    )
+    live_events = make_batch(10)
+    cluster.get_api().save_events(live_events)
+    for name in node_names:
+        free_disk(cluster, name)
+    wait_for_operation(cluster, operation_id)
+    assert_stored_once(cluster.get_api().export_events(), events + live_events)
+
+
 @pytest.mark.parametrize("node_names", [NODE_NAMES, NODE_NAMES[:2]], ids=["all", "peers"])
 def test_restore_leaves_the_last_disk_space_to_writes(target, backup, node_names):
     directory, events = backup
     with limit_transfers(target):
         operation_id = start_restore_and_fill_disks(target, directory, node_names)
         time.sleep(1)
-    wait_until(
-        lambda: "waiting for disk space" in get_operation(target, operation_id)["activity"],
-        "the cause",
-    )
-    live_events = make_batch(10)
-    target.get_api().save_events(live_events)
-    for name in node_names:
-        free_disk(target, name)
-    wait_for_operation(target, operation_id)
-    assert_stored_once(target.get_api().export_events(), events + live_events)
+    assert_restore_waits_for_space(target, operation_id, node_names, events)
+
+
+def test_restore_does_not_outrun_the_reports_of_smaller_disks(target, backup):
+    directory, events = backup
+    for name in NODE_NAMES[:2]:
+        fill_disk(target, name, RESERVE_BYTES + MARGIN_BYTES + 6 * MIB)
+
+    def count_small_disks():
+        sizes = [node["disk_available_bytes"] for node in get_nodes(target).values()]
+        return sum(size is not None and size < 100 * MIB for size in sizes)
+
+    wait_until(lambda: count_small_disks() == 2, "the reports")
+    operation_id = submit_operation(target, "restore", directory)
+    assert_restore_waits_for_space(target, operation_id, NODE_NAMES[:2], events)
 
 
 def test_restore_leaves_the_only_replica_without_disk_space(target, backup):

@@ -27,17 +27,30 @@ void AddFileErrors(const proto::BackupTaskResponse& report, BackupRanges::FileEr
   }
 }
 
-bool HasSpaceForRestore(const NodeView& node) {
-  return node.available_byte_count >=
-         ComputeReserveBytes(node.stored_byte_count) + ComputeMarginBytes(node.stored_byte_count);
-}
-
 // Those of nodes on which a restore may run. None if it could leave the shard without a quorum of
 // replicas that accept writes.
 NodeSet SelectNodesWithSpace(const ClusterView& view, NodeSet nodes) {
-  const auto lacks_space = [&](NodeId id) { return !HasSpaceForRestore(view.nodes[id]); };
+  // More than a task stores until the reports of the other replicas have stopped it.
+  constexpr uint64_t kReportLagBytes = 4096 * kMiB;
+  const auto get_spare_bytes = [&](NodeId id) {
+    const NodeView& node = view.nodes[id];
+    const uint64_t kept_bytes =
+        ComputeReserveBytes(node.stored_byte_count) + ComputeMarginBytes(node.stored_byte_count);
+    return node.available_byte_count - std::min(node.available_byte_count, kept_bytes);
+  };
+  const auto lacks_space = [&](NodeId id) { return get_spare_bytes(id) == 0; };
   nodes.erase(std::ranges::remove_if(nodes, lacks_space).begin(), nodes.end());
-  return HasWriteQuorum(nodes.size()) ? nodes : NodeSet();
+  if (!HasWriteQuorum(nodes.size())) return {};
+  NodeSet ranking = nodes;
+  std::ranges::stable_sort(ranking, std::greater(), get_spare_bytes);
+  // A task checks only its own disk, so near the limit that must not be much larger than the
+  // second one.
+  const uint64_t quorum_bytes = get_spare_bytes(ranking[1]);
+  const uint64_t tolerance = ComputeMarginBytes(view.nodes[ranking[1]].stored_byte_count) / 2;
+  if (quorum_bytes < kReportLagBytes && get_spare_bytes(ranking[0]) > quorum_bytes + tolerance) {
+    return ReplaceNode(nodes, ranking[0], 0);
+  }
+  return nodes;
 }
 
 }  // namespace
