@@ -50,22 +50,26 @@ def target(tmp_path):
         yield cluster
 
 
+def wait_for_activity(cluster, operation_id, text):
+    def has_activity():
+        operation = get_operation(cluster, operation_id)
+        assert operation["state"] not in ("done", "failed"), operation
+        return text in (operation["activity"] or "")
+
+    wait_until(has_activity, text)
+
+
 def start_restore_and_fill_disks(cluster, directory, node_names):
     """The first task runs on node-2."""
     operation_id = submit_operation(cluster, "restore", directory)
-    wait_until(
-        lambda: "hash ranges" in get_operation(cluster, operation_id)["activity"], "the task"
-    )
+    wait_for_activity(cluster, operation_id, "hash ranges")
     for name in node_names:
         fill_disk(cluster, name, RESERVE_BYTES + 10 * MIB)
     return operation_id
 
 
 def assert_restore_waits_for_space(cluster, operation_id, node_names, events):
-    wait_until(
-        lambda: "waiting for disk space" in get_operation(cluster, operation_id)["activity"],
-        "the cause",
-    )
+    wait_for_activity(cluster, operation_id, "waiting for disk space")
     live_events = make_batch(10)
     cluster.get_api().save_events(live_events)
     for name in node_names:
