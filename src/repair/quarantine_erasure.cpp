@@ -6,6 +6,7 @@
 #include "part/part_salvager.h"
 #include "repair/purge_guard.h"
 #include "repair/row_search.h"
+#include "storage/decided_entries.h"
 
 namespace waybill {
 namespace {
@@ -100,6 +101,7 @@ Task<Status> RemoveErasedRows(NodeContext& context, const ReplicaSet& replicas, 
   CO_ASSIGN_OR_RETURN(std::string bytes,
                       co_await RunOnWorker(runtime.workers, Lane::kBackground, std::move(encode)));
   if (!bytes.empty()) {
+    if (entry.is_imported) entry.record.cause.detail = kImportedDetail;
     context.store.QuarantineBytes(entry.record.part_id, entry.record.cause, std::move(bytes));
     if (!co_await context.store.WaitForQuarantineMoves(context.GetTime() + kMoveTimeout)) {
       co_return absl::UnavailableError("its replacement has not been written yet");

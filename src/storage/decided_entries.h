@@ -10,6 +10,8 @@ namespace waybill {
 inline constexpr std::string_view kDecidedDetailSuffix = "and can no longer commit";
 // Begins the detail of a part that a node has found at its start after a recovery.
 inline constexpr std::string_view kEarlierRunDetailPrefix = "from an earlier run, and not in";
+// The detail of the replacement of an imported entry, which is imported too.
+inline constexpr std::string_view kImportedDetail = "copied by an operator, less its erased rows";
 
 // From cluster version 4, the manifest had the rows of such an entry if they had been acknowledged:
 // a shard is confirmed only after one of any two holders has inserted its undecided parts again.

@@ -5,6 +5,7 @@
 
 #include "common/hash.h"
 #include "manifest/proto_conversion.h"
+#include "storage/decided_entries.h"
 #include "storage/file_operations.h"
 #include "storage/layout.h"
 #include "storage/metadata_record.h"
@@ -184,7 +185,8 @@ Status Quarantine::RemoveEntries(const std::vector<QuarantineEntry>& entries) co
 StatusOr<QuarantineEntry> Quarantine::ReadEntry(std::string_view entry_id,
                                                 uint64_t byte_count) const {
   StatusOr<QuarantineRecord> record = ReadRecord(entry_id);
-  const bool is_imported = absl::IsNotFound(record.status());
+  const bool is_imported =
+      absl::IsNotFound(record.status()) || (record.ok() && record->cause.detail == kImportedDetail);
   if (IsRecordUnusable(record.status())) {
     const auto part_id = ParsePartId(entry_id.substr(0, entry_id.rfind('-')));
     record = QuarantineRecord{.part_id = part_id.value_or(PartId{}),

@@ -156,6 +156,21 @@ def test_quarantine_restore_orders_events_before_a_write_after_a_rollback_in_ver
     assert_order(cluster)
 
 
+def test_purge_of_erased_rows_keeps_the_tie_order_of_a_copied_part(new_cluster, tmp_path):
+    cluster = new_cluster
+    start_previous_release(cluster, "--shards", 1)
+    save_snapshot(cluster, tmp_path)
+    write_around_rollback(cluster, tmp_path)
+    replace_binary(cluster)
+    finalize_upgrade(cluster)
+    quarantine_parts(cluster, list_stored_parts(tmp_path / "backups").values())
+    cluster.run_command("erase", SHIPMENT_IDS[0], "--wait")
+    cluster.run_command("quarantine", "restore", "--tie-order", "restored-first")
+    for shipment_id in SHIPMENT_IDS[1:]:
+        events = cluster.get_api().get_timeline(shipment_id)["events"]
+        assert [event["status"] for event in events] == STATUSES
+
+
 def test_restore_needs_no_tie_order_if_its_backup_has_the_earlier_ties(new_cluster, tmp_path):
     cluster = new_cluster
     start_previous_release(cluster, "--shards", 1)
