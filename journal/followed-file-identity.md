@@ -40,15 +40,16 @@ so more may remain. My wrong guesses, which it found:
 - A file that had been idle for 5 s without a lease owed nothing. Its writer then continued during a stop. Now it must be deleted too.
 - The rest of a cut row can pass over an empty file.
 
-Of 75,000 later seeds, from 9,000,000 on, ten failed:
+Of about 85,000 later seeds, from 9,000,000 on, 14 failed:
 
 | seeds | result |
 |---|---|
 | 9,004,113 and 9,203,150 | Two [old](bugs/follow-copy-forgets-gap.md) [bugs](bugs/follow-defers-rotated-file.md), now fixed. |
 | 9,301,119 and 9,406,194 | My [withholding](#another-writers-scans2log) gave a gap for the log's own rotations, because a backup had the text of the deleted first one. A backup no longer counts there. |
 | 9,404,935 | The false gap of [an absent number](#an-absent-number), with a timeout of 10 s. It is now 20 s, which makes that rarer and does not remove it. |
-| 9,513,478, 9,516,742 and 9,518,556 | They still fail, as before these changes: the rest of a CSV row is stored. Each has stops, and rotated files that are soon deleted. I did not find the cause. |
-| 9,004,736 and 9,519,214 | They still fail, as before: a valid CSV row after a `copytruncate` is stored after the next rows, and a false gap. Not analysed. |
+| 9,513,478, 9,516,742, 9,518,556 and 9,601,373 | They still fail, as before these changes: the rest of a CSV row is stored. The first three have stops, and rotated files that are soon deleted. I did not find the cause. |
+| 9,004,736, 9,604,220, 9,606,999 and 9,609,214 | They still fail, as before: the first CSV row after a `copytruncate` is stored after the next rows. It is probably rejected first, and read again from the copy; I did not confirm that. |
+| 9,519,214 | It still fails, as before, with a false gap. Not analysed. |
 
 The model permits a false gap and reordering in one case: `copytruncate` of a file whose successor has the same head and tail.
 

@@ -7,4 +7,6 @@ Found by an independent model tester. A reviewer showed the evidence.
 - **Fix.** An absent number below that of the known file is a gap. See [followed-file-identity.md](../followed-file-identity.md#an-absent-number).
 - **Cost.** One optional member in a checkpoint. A restart waits up to 20 s if a number is absent.
 - **Open.** Dates as names leave no evidence: `test_log_that_is_written_and_deleted_during_a_stop_is_a_gap` is expected to fail.
+  A tester showed that the numbers are not checked either if the live file was absent at the stop, or empty under `copytruncate`. And with `compress`, any file passes for an empty one that the rotation count has deleted. No fix was tried.
+  The tester's false gaps for ascending numbers whose `.1` was removed, and for `start 2`, remain. Each occurs once.
 - **Tests.** `test_numbered_file_that_is_written_and_deleted_during_a_stop_is_a_gap`, `AbsentNumberOfALaterFileIsAGap`, and two unit tests against false gaps.

@@ -1,5 +1,6 @@
 """Histories that leave the same files as one with the opposite result. See README.md."""
 
+import gzip
 import shutil
 import time
 
@@ -95,6 +96,18 @@ def test_rest_of_a_row_of_a_log_that_is_deleted_during_a_stop_is_not_stored(api,
         wait_for_timeline(api, command, events[2:])
     with expect_known_issue():
         assert api.get_timeline(cut_id[1:])["events"] == []
+
+
+@mark_known_issue("a compressed file with such a name is what this log's rotations would leave")
+def test_numbered_log_beside_a_compressed_one_is_not_read(api, tmp_path):
+    log, events, [other_event] = Log(tmp_path, api.url), make_timeline(1), make_batch(1)
+    (tmp_path / "scans.3.log.gz").write_bytes(gzip.compress(b"{}\n"))
+    with log.follow_file() as command:
+        (tmp_path / "scans.2.log").write_text(encode_ndjson([other_event]))
+        log.append_text(encode_ndjson(events))
+        wait_for_timeline(api, command, events)
+    with expect_known_issue():
+        assert api.get_timeline(other_event["shipment_id"])["events"] == []
 
 
 @mark_known_issue("until its source acts, a clone looks like the replacement of a lost cluster")

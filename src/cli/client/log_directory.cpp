@@ -1,11 +1,13 @@
 #include "cli/client/log_directory.h"
 
 #include <absl/strings/ascii.h>
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
 
+#include "event/input/csv_header.h"
 #include "event/utf8.h"
 #include "process/output.h"
 
@@ -31,6 +33,11 @@ bool HasRecord(std::string_view head) {
 
 // Whether text has the line end of a record, which a file of another writer would not start with.
 bool HasWholeRecord(std::string_view text) {
+  text = RemoveByteOrderMark(text);
+  if (const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
+      ParseDelimiterLine(line).value_or(std::nullopt)) {
+    text.remove_prefix(std::min(text.find_first_not_of("\r\n", line.size()), text.size()));
+  }
   const size_t line_end = text.find_last_of("\r\n");
   return line_end != std::string_view::npos && HasRecord(text.substr(0, line_end));
 }
@@ -75,6 +82,14 @@ LogPrefix MakeHeadOnlyPrefix(std::string_view head) {
 
 absl::Time GetModificationTime(const struct stat& status) {
   return absl::TimeFromTimespec(status.st_mtim);
+}
+
+// False if the file system has no birth times.
+bool IsCreatedBefore(const std::string& path, absl::Time time) {
+  struct statx status{};
+  return statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) == 0 &&
+         (status.stx_mask & STATX_BTIME) != 0 && status.stx_btime.tv_sec != 0 &&
+         absl::TimeFromTimespec({status.stx_btime.tv_sec, status.stx_btime.tv_nsec}) < time;
 }
 
 }  // namespace
@@ -193,18 +208,19 @@ Status LogDirectory::OpenRenamedFiles() {
     RETURN_IF_ERROR(AddFile(*std::move(file), listed.path));
     renamed_files.push_back(&listed);
   }
-  for (const ListedFile* const renamed : renamed_files) RETURN_IF_ERROR(ReportLaterFiles(*renamed));
+  for (const ListedFile* const renamed : renamed_files)
+    RETURN_IF_ERROR(ReportLaterFiles(*renamed, absl::InfinitePast()));
   return OkStatus();
 }
 
-Status LogDirectory::ReportLaterFiles(const ListedFile& renamed) {
+Status LogDirectory::ReportLaterFiles(const ListedFile& renamed, absl::Time live_time) {
   ASSIGN_OR_RETURN(const std::vector<ListedFile> listing, ListSimilarFiles(path_, renamed.path));
   std::set<LogFileVersion> versions;
   for (const ListedFile& listed : listing) {
     const LogFileVersion version = GetLogFileVersion(listed.status);
     if (!unread_versions_.contains(version)) {
       if (GetModificationTime(listed.status) < GetModificationTime(renamed.status) ||
-          !IsUnreadFile(listed).value_or(true)) {
+          IsCreatedBefore(listed.path, live_time) || !IsUnreadFile(listed).value_or(true)) {
         continue;
       }
       gaps_.push_back(
@@ -240,12 +256,18 @@ StatusOr<bool> LogDirectory::IsUnreadFile(const ListedFile& listed) const {
 StatusOr<bool> LogDirectory::ScanFiles() {
   // In this order: a copy is complete before its original is truncated, and once the live file has
   // a line, its writer has finished the previous one.
+  const absl::Time scan_time = environment_.GetWallTime();
   RETURN_IF_ERROR(OpenLiveFile());
   RETURN_IF_ERROR(UpdateOpenFiles());
   // Other files may have had the followed name between two scans. The directory of a rotation need
   // not be readable.
   if (live_file_ && previous_live_file_) {
-    ReportLaterFiles(*std::exchange(previous_live_file_, std::nullopt)).IgnoreError();
+    ReportLaterFiles(*std::exchange(previous_live_file_, std::nullopt), live_time_).IgnoreError();
+  }
+  if (live_file_) {
+    // The margin covers the coarse clock of a file system.
+    live_time_ =
+        std::max(GetModificationTime(live_file_->file->GetStatus()), scan_time - absl::Seconds(1));
   }
   ASSIGN_OR_RETURN(const std::vector<ListedFile> listing, ListRotatedFiles(path_));
   RETURN_IF_ERROR(DetectInnerNumbers(listing));
@@ -269,7 +291,8 @@ bool LogDirectory::HasNewLiveFile() const {
 
 std::optional<uint32_t> LogDirectory::FindAbsentNumber(const TrackedFile& tracked) const {
   const auto known = std::ranges::find(numbered_files_, tracked.path, &ListedFile::path);
-  if (known == numbered_files_.end()) return std::nullopt;
+  constexpr uint32_t kMaxRotationCount = 999;  // A higher number is more likely a process id.
+  if (known == numbered_files_.end() || known->number > kMaxRotationCount) return std::nullopt;
   const absl::Time known_time = GetModificationTime(known->status);
   std::set<uint32_t> numbers{*known->number};
   for (const ListedFile& listed : numbered_files_) {
@@ -475,7 +498,7 @@ bool LogDirectory::IsFromLiveFile(const LogFile& file, const std::string& path) 
   // A copy of lines that were all written during a stop shows only in the truncation that follows
   // it.
   const auto precedes_truncation = [&](const TrackedFile& tracked) {
-    if (!tracked.IsMissing() || !live_file_ || live_file_->id != tracked.id ||
+    if (!tracked.IsMissing() || tracked.has_record || !live_file_ || live_file_->id != tracked.id ||
         live_file_->file->GetSize() > 0 || head.empty() ||
         naming_.withheld_files.contains(GetFileName(path))) {
       return false;

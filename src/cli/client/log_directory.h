@@ -123,8 +123,9 @@ class LogDirectory {
   Status RestoreCompressedFiles();
   Status SkipFilesUnknownToOldRelease();
   Status OpenRenamedFiles();
-  // renamed has been the live file. Adds a gap for each later file with such a name that is unread.
-  Status ReportLaterFiles(const ListedFile& renamed);
+  // renamed has been the live file. Adds a gap for each later file with such a name that is unread,
+  // and is not known to have been created before live_time.
+  Status ReportLaterFiles(const ListedFile& renamed, absl::Time live_time);
   StatusOr<bool> IsUnreadFile(const ListedFile& listed) const;
 
   std::string path_;
@@ -132,7 +133,8 @@ class LogDirectory {
   std::vector<SharedTrackedFile> files_;  // In the order of their discovery.
   SharedTrackedFile live_file_;
   std::optional<ListedFile> previous_live_file_;  // Until a scan has opened its successor.
-  std::set<LogFileVersion> unread_versions_;      // Each has had a gap.
+  absl::Time live_time_;  // The last file that a scan has found live still had the name then.
+  std::set<LogFileVersion> unread_versions_;  // Each has had a gap.
   std::vector<std::string> gaps_;
   std::map<LogFileVersion, uint64_t> finished_versions_;  // Their stamps.
   std::set<uint64_t> present_stamps_;

@@ -149,8 +149,23 @@ StatusOr<std::vector<ListedFile>> ListSimilarFiles(const std::string& path,
   const std::unique_ptr<DIR, int (*)(DIR*)> listing(opendir((directory / ".").c_str()), closedir);
   if (!listing) return MakeSystemError("list", "the directory of " + renamed_path);
   const std::string pattern = ComputeNamePattern(renamed_name, live_names);
+  // The stem spares most names of a large directory the regular expression.
+  std::string prefix = pattern.substr(0, pattern.find('/'));
+  // The 1 of dock1-20260305.log identifies a writer. A hexadecimal number or a month does not.
+  static const std::regex kWriterPattern("^(?=[a-zA-Z]*[g-z])[a-zA-Z]{4,}[0-9]+[-._](?=[0-9])");
+  if (std::smatch writer;
+      prefix.empty() && std::regex_search(renamed_name, writer, kWriterPattern)) {
+    prefix = writer.str();
+  }
+  // The files between two targets of a link start with the words that those have in common.
+  if (const std::string target_name = live_names.back().filename(); live_names.size() > 1) {
+    size_t size = std::ranges::mismatch(target_name, renamed_name).in1 - target_name.begin();
+    while (size > 0 && absl::ascii_isalnum(target_name[size - 1])) --size;
+    if (size > prefix.size()) prefix = target_name.substr(0, size);
+  }
   while (const dirent* const entry = readdir(listing.get())) {
-    if (ComputeNamePattern(entry->d_name, live_names) != pattern || is_known_name(entry->d_name)) {
+    if (!std::string_view(entry->d_name).starts_with(prefix) ||
+        ComputeNamePattern(entry->d_name, live_names) != pattern || is_known_name(entry->d_name)) {
       continue;
     }
     ListedFile file{directory / entry->d_name};

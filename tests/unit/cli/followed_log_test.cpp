@@ -120,6 +120,16 @@ TEST_F(FollowedLogTest, LaterFileWithAHexadecimalNumberOrAWeekdayIsAGap) {
   }
 }
 
+TEST_F(FollowedLogTest, FileOfAnotherNumberedWriterIsNoGap) {
+  AppendText(path_, "{}\n");
+  FollowLog();
+  std::filesystem::rename(path_, directory_.GetPath() + "/dock1-20260305.log");
+  AppendText(directory_.GetPath() + "/dock2-20260305.log", "{\"b\":1}\n");
+  AppendText(directory_.GetPath() + "/dock1-20260306.log", "{\"a\":1}\n");
+  AppendText(path_, "");
+  EXPECT_THAT(FollowLog(), ElementsAre(HasSubstr("dock1-20260306.log may be a later")));
+}
+
 TEST_F(FollowedLogTest, FileThatIsRotatedToAnUnknownNameBetweenTwoScansIsAGap) {
   path_ = directory_.GetPath() + "/scans1.log";
   const std::string old_directory = directory_.GetPath() + "/old";
@@ -144,6 +154,36 @@ TEST_F(FollowedLogTest, FileThatIsRotatedToAnUnknownNameBetweenTwoScansIsAGap) {
   EXPECT_THAT(read_gaps(), ElementsAre(HasSubstr("scans1.log.2 may be a later")));
   rotate_file("/scans1.log.1", "");
   EXPECT_THAT(read_gaps(), IsEmpty());
+}
+
+TEST_F(FollowedLogTest, FilesOfAnotherWriterBesideALinkAreNoGap) {
+  const auto start_day = [&](int day) {
+    for (const int dock : {1, 2}) {
+      AppendText(fmt::format("{}/dock{}-2026-03-{}.log", directory_.GetPath(), dock, day),
+                 fmt::format("{{\"{}\":{}}}\n", dock, day));
+    }
+    std::filesystem::remove(path_);
+    std::filesystem::create_symlink(fmt::format("dock1-2026-03-{}.log", day), path_);
+  };
+  start_day(19);
+  const auto stream = OpenFollowedLog(path_, "", {}, 1000, *this).value();
+  start_day(20);
+  start_day(21);
+  EXPECT_EQ(stream->ReadBatch().status(), OkStatus());
+  EXPECT_THAT(stream->TakeGaps(), ElementsAre(HasSubstr("dock1-2026-03-20.log may be a later")));
+}
+
+TEST_F(FollowedLogTest, CopyTruncationAndACommonHeaderAdmitNoOtherWriter) {
+  const std::string header = "sep=;\r\nshipment_id;event_time\r\n";
+  const std::string other_path = directory_.GetPath() + "/scans.2.log";
+  AppendText(path_, header + "a;1\r\n");
+  AppendText(directory_.GetPath() + "/scans.3.log", "");
+  FollowLog();
+  AppendText(directory_.GetPath() + "/scans.3.log", header);
+  AppendText(other_path, header + "b;2\r\n");
+  std::filesystem::copy_file(path_, path_ + ".1");
+  std::filesystem::resize_file(path_, 0);
+  EXPECT_THAT(FollowLog(), testing::Each(HasSubstr(".log is not read")));
 }
 
 TEST_F(FollowedLogTest, RowThatGrowsAfterItsRejectionIsReadWhole) {
