@@ -104,7 +104,7 @@ A reviewer showed that logrotate's numbers do count the rotations. If the file t
 | false gap to avoid | rule |
 |---|---|
 | Numbers ascend, and the oldest files are deleted | No check if a lower number is older, or a higher one newer. |
-| `start 0` or `start 5` | The checkpoint has the number of the newest rotated file. Below the lowest present number, only a start of 0 or 1 is assumed. |
+| `start 0` or `start 5` | The checkpoint has the number of the newest rotated file. Below the lowest present number, only a start of 0 or 1 is assumed, and after the first rotation only if an older file has a higher number. |
 | A restart while logrotate renumbers | The command waits until the absence is 20 s old, by its clock or the known file's change time. |
 
 A `prerotate` script that fails or takes longer can still cause a false gap, as can `start 2` at the first rotation. Dates remain undecidable.
@@ -128,7 +128,7 @@ Now the checkpoint has the inode and the first text of each withheld name. Anoth
 The evidence is one of these, and the checkpoint keeps the result:
 
 - A file with such a name is compressed, or has the inode or the first whole record of a file that was live.
-- The live file is empty after a stop, and was truncated within a second of that file's last write.
+- Such a file appears during a stop, and the log has never had a record. I first required an empty live file that was truncated within a second of that file's last write. A tester showed that this withheld logrotate's own `scans.1.log`, and admitted another log.
 - A file of this log is missing or is only in a backup, and such a name is new. The missing file may be the oldest of several rotations. This and equal first records can still admit another writer's log.
 
 With logrotate in 36 configurations, four runs each and up to three rotations in each stop, no event was lost or foreign. The only gaps were one in each of the six configurations with another writer.

@@ -7,6 +7,6 @@ Found by an independent model tester. A reviewer showed the evidence.
 - **Fix.** An absent number below that of the known file is a gap. See [followed-file-identity.md](../followed-file-identity.md#an-absent-number).
 - **Cost.** One optional member in a checkpoint. A restart waits up to 20 s if a number is absent.
 - **Open.** Dates as names leave no evidence: `test_log_that_is_written_and_deleted_during_a_stop_is_a_gap` is expected to fail.
-  A tester showed that the numbers are not checked either if the live file was absent at the stop, or empty under `copytruncate`. And with `compress`, any file passes for an empty one that the rotation count has deleted. No fix was tried.
-  The tester's false gaps for ascending numbers whose `.1` was removed, and for `start 2`, remain. Each occurs once.
+  A tester showed that the numbers are not checked either if the live file was absent at the stop, or empty under `copytruncate`. And with `compress`, any file passes for an empty one that the rotation count has deleted. No fix was tried: `test_deleted_file_after_a_stop_with_an_empty_log_is_a_gap`.
+  With `start 2`, a first rotation during a stop is a false gap: `test_first_rotation_with_the_number_two_is_no_gap`.
 - **Tests.** `test_numbered_file_that_is_written_and_deleted_during_a_stop_is_a_gap`, `AbsentNumberOfALaterFileIsAGap`, and two unit tests against false gaps.

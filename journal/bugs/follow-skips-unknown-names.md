@@ -10,5 +10,5 @@ Found by an independent model tester, with runit's `svlogd`.
 - **Its regressions.** A second tester got a false gap at each rotation for `dock2-DATE.log` beside `dock1-DATE.log`, and 0.7 s of CPU time for a rotation into a directory of 100,000 files.
   A running command now ignores a file that was created while the known one was still live. A name needs the log's stem or a first word such as `dock1`, and the words that a link's old and new targets share, before any regular expression runs
   (`FilesOfAnotherWriterBesideALinkAreNoGap`).
-- **Cost.** A listing of that directory at each rotation to an unknown name. Names that differ in other ways still give no gap.
+- **Cost.** A listing of that directory at each rotation to an unknown name. Names that differ in other ways still give no gap (`test_later_rotation_with_an_unrelated_name_is_a_gap`).
 - **Tests.** `LaterFileWithAHexadecimalNumberOrAWeekdayIsAGap`, `FileThatIsRotatedToAnUnknownNameBetweenTwoScansIsAGap`.

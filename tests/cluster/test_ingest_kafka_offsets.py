@@ -8,6 +8,7 @@ import pytest
 from harness.commands import start_waybill
 from harness.events import make_batch
 from harness.kafka_broker import run_kafka_broker
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.waiting import wait_until
 
 
@@ -81,6 +82,21 @@ def test_deleted_records_of_a_partition_that_was_empty_are_a_gap(api, broker, ru
         wait_for_commit(broker, 3)
     assert "deleted the offsets 0 to 1 unread" in command.read_stderr()
     assert_stored(api, events[2:])
+
+
+@pytest.mark.soak
+@mark_known_issue("only a partition that has never had a record gets a commit without one")
+def test_deleted_records_of_a_partition_that_was_emptied_are_a_gap(broker, run_ingest):
+    broker.append_records(encode_records(make_batch(1)))
+    broker.first_offset = 1
+    with run_ingest():
+        wait_until(lambda: broker.fetched_offset == -1, "the assignment")
+    broker.append_records(encode_records(make_batch(2)))
+    broker.first_offset = 2
+    with run_ingest() as command:
+        wait_for_commit(broker, 3)
+    with expect_known_issue():
+        assert "gap:" in command.read_stderr()
 
 
 def test_record_that_replaces_a_committed_marker_is_stored(api, broker, run_ingest):

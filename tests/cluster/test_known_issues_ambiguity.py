@@ -79,6 +79,59 @@ def test_log_that_is_written_and_deleted_during_a_stop_is_a_gap(api, tmp_path):
         assert "gap" in command.read_stderr()
 
 
+@mark_known_issue("no rotated file is known to be the one that was empty at the stop")
+@pytest.mark.parametrize(
+    ("method", "deleted_name"),
+    [("copytruncate", "2"), ("compress", "3.gz")],
+    ids=["later", "known"],
+)
+def test_deleted_file_after_a_stop_with_an_empty_log_is_a_gap(api, tmp_path, method, deleted_name):
+    log, events = Log(tmp_path, api.url), make_batch(4)
+    log.append_text("")
+    with log.follow_file() as command:
+        stop_command(command)
+    for number, event in zip((3, 2, 1), events[:3], strict=True):
+        log.append_text(encode_ndjson([event]))
+        log.rotate_file(method, number)
+    log.get_rotated_path(deleted_name).unlink()
+    log.append_text(encode_ndjson(events[3:]))
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, events[3:])
+    with expect_known_issue():
+        assert "gap:" in command.read_stderr()
+
+
+@mark_known_issue("the later file's name does not resemble the known one's")
+def test_later_rotation_with_an_unrelated_name_is_a_gap(api, tmp_path):
+    log, events = Log(tmp_path, api.url), make_timeline(3)
+    log.append_text(encode_ndjson(events[:1]))
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, events[:1])
+        stop_command(command)
+    for name, event in zip(("morning", "evening"), events[1:], strict=True):
+        log.rotate_file("rename", name)
+        log.append_text(encode_ndjson([event]))
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, events[::2])
+    with expect_known_issue():
+        assert "gap:" in command.read_stderr()
+
+
+@mark_known_issue("the directory equals one in which scans.log.1 was written and deleted")
+def test_first_rotation_with_the_number_two_is_no_gap(api, tmp_path):
+    log, events = Log(tmp_path, api.url), make_timeline(2)
+    log.append_text(encode_ndjson(events[:1]))
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, events[:1])
+        stop_command(command)
+    log.rotate_file("rename", 2)
+    log.append_text(encode_ndjson(events[1:]))
+    with log.follow_file() as command:
+        wait_for_timeline(api, command, events)
+    with expect_known_issue():
+        assert "gap:" not in command.read_stderr()
+
+
 @mark_known_issue("the deleted file had the start of the row, and has left no trace")
 def test_rest_of_a_row_of_a_log_that_is_deleted_during_a_stop_is_not_stored(api, tmp_path):
     log, cut_id = Log(tmp_path, api.url), make_shipment_id()

@@ -127,6 +127,8 @@ Status LogDirectory::RestoreFiles(const FollowCheckpoint& checkpoint) {
     RETURN_IF_ERROR(SkipFilesUnknownToOldRelease());
   }
   RETURN_IF_ERROR(ScanFiles().status());
+  // The rotations of a log that has had no record leave no evidence during a stop.
+  if (std::ranges::none_of(checkpoint.files, &FollowedFile::has_record)) AcceptWithheldFiles();
   return OpenRenamedFiles();
 }
 
@@ -308,7 +310,9 @@ std::optional<uint32_t> LogDirectory::FindAbsentNumber(const TrackedFile& tracke
   // show.
   uint32_t number = *numbers.begin();
   const uint32_t start_number = naming_.newest_number.value_or(number == 2 ? 1 : number);
-  if (start_number <= 1) number = std::min(number, start_number);
+  // Without an older file, ascending numbers whose lowest has been deleted look the same.
+  const bool has_shifted = !naming_.newest_number || *numbers.rbegin() > known->number;
+  if (start_number <= 1 && has_shifted) number = std::min(number, start_number);
   while (number < *known->number && numbers.contains(number)) ++number;
   return number < *known->number ? std::optional(number) : std::nullopt;
 }
@@ -486,32 +490,20 @@ Status LogDirectory::DetectInnerNumbers(const std::vector<ListedFile>& listing) 
       continue;
     }
     ASSIGN_OR_RETURN(const std::optional<LogFile> file, OpenIfPresent(listed.path));
-    naming_.has_inner_numbers = file && IsFromLiveFile(*file, listed.path);
+    naming_.has_inner_numbers = file && IsFromLiveFile(*file);
   }
   if (naming_.has_inner_numbers) naming_.withheld_files.clear();
   return OkStatus();
 }
 
-bool LogDirectory::IsFromLiveFile(const LogFile& file, const std::string& path) const {
+bool LogDirectory::IsFromLiveFile(const LogFile& file) const {
   const LogFileId id = file.ReadId();
   const std::string_view head = file.GetHead();
-  // A copy of lines that were all written during a stop shows only in the truncation that follows
-  // it.
-  const auto precedes_truncation = [&](const TrackedFile& tracked) {
-    if (!tracked.IsMissing() || tracked.has_record || !live_file_ || live_file_->id != tracked.id ||
-        live_file_->file->GetSize() > 0 || head.empty() ||
-        naming_.withheld_files.contains(GetFileName(path))) {
-      return false;
-    }
-    const absl::Duration delay =
-        GetModificationTime(live_file_->file->GetStatus()) - GetModificationTime(file.GetStatus());
-    return delay >= absl::ZeroDuration() && delay <= absl::Seconds(1);
-  };
   return std::ranges::any_of(files_, [&](const SharedTrackedFile& tracked) {
     if (!tracked->was_live) return false;
     const LogPrefix& text = tracked->seen_text;
     // A copy may be unfinished.
-    return tracked->id == id || precedes_truncation(*tracked) ||
+    return tracked->id == id ||
            (text.MatchesHead(head) && HasWholeRecord(head.substr(0, text.size))) ||
            (tracked->head.starts_with(head) && HasWholeRecord(head));
   });

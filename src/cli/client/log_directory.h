@@ -115,7 +115,7 @@ class LogDirectory {
   Status OpenRotatedFiles(const std::vector<ListedFile>& listing);
   // Sets has_inner_numbers if a file in listing proves it.
   Status DetectInnerNumbers(const std::vector<ListedFile>& listing);
-  bool IsFromLiveFile(const LogFile& file, const std::string& path) const;
+  bool IsFromLiveFile(const LogFile& file) const;
   // Whether listed is withheld, and is unchanged since a scan has found its gap reported.
   bool IsReportedVersion(const ListedFile& listed) const;
   Status WithholdFile(const LogFile& file, const std::string& path);

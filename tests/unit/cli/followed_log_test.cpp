@@ -314,6 +314,7 @@ TEST_F(FollowedLogTest, NumberedLogOfAnotherWriterIsOneGap) {
 
 TEST_F(FollowedLogTest, EachNumberedRotationWithoutEvidenceIsAGapUntilOneHasIt) {
   const std::string first_path = directory_.GetPath() + "/scans.1.log";
+  AppendText(first_path, "{}\n");
   FollowLog();
   for (const std::string_view text : {"{\"a\":1}\n", "{\"a\":2}\n"}) {
     std::ofstream(first_path) << text;
@@ -326,6 +327,23 @@ TEST_F(FollowedLogTest, EachNumberedRotationWithoutEvidenceIsAGapUntilOneHasIt) 
   std::filesystem::copy_file(path_, first_path);
   std::filesystem::resize_file(path_, 0);
   EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":2}", "{\"a\":4}"));
+}
+
+TEST_F(FollowedLogTest, NumberedRotationOfALogWithoutARecordIsRead) {
+  FollowLog();
+  AppendText(directory_.GetPath() + "/scans.1.log", "{\"a\":1}\n");
+  AppendText(path_, "{\"a\":2}\n");
+  EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":1}", "{\"a\":2}"));
+}
+
+TEST_F(FollowedLogTest, AscendingNumberWhosePredecessorIsDeletedIsNoGap) {
+  AppendText(path_ + ".1", "{\"a\":0}\n");
+  AppendText(path_, "{\"a\":1}\n");
+  FollowLog();
+  std::filesystem::rename(path_, path_ + ".2");
+  std::filesystem::remove(path_ + ".1");
+  AppendText(path_, "{\"a\":2}\n");
+  EXPECT_THAT(FollowLog(), ElementsAre("{\"a\":2}"));
 }
 
 TEST_F(FollowedLogTest, AbsentNumberOfALaterFileIsAGap) {
