@@ -1,4 +1,4 @@
-// Finds the erasures that a recovery has omitted without proof that their requests failed.
+// Finds the erasures in the quarantines of running nodes that a recovery may decide wrongly.
 #pragma once
 
 #include <set>
@@ -16,6 +16,11 @@ struct OmittedErasures {
   std::string entry_id;  // In its quarantine.
   uint64_t count = 0;
 };
+
+// Whether the quarantine of node has an insert part of cluster_id with erasures. Fails at once if
+// the node has not registered.
+Task<StatusOr<bool>> HasQuarantinedErasures(Runtime& runtime, RpcClient& rpc, proto::Process node,
+                                            ClusterId cluster_id, Duration timeout);
 
 // part_ids are insert parts with erasures that may have committed, and their shard serves again.
 // Restores one quarantine entry of each once more, which changes nothing, and so learns what the

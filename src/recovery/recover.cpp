@@ -9,6 +9,7 @@
 #include "coordinator_client/coordinator_client.h"
 #include "coordinator_client/last_inserts_method.h"
 #include "coordinator_client/process_probe.h"
+#include "event/erasure.h"
 #include "manifest/pending_parts.h"
 #include "manifest/quorum.h"
 #include "manifest/upgrade_rules.h"
@@ -322,6 +323,7 @@ class Recovery {
     // The first survey leaves the nodes serving reads, in case it ends in a refusal.
     CO_ASSIGN_OR_RETURN(const ClusterSurvey survey,
                         co_await Survey(log, false, options_.grace_period));
+    CO_RETURN_IF_ERROR(CheckErasureHolders(co_await InspectOldQuarantines(survey)));
     // So do the other nodes, while these may have to wait for an absent one. The shards of these
     // need every answer, so no grace period is necessary.
     selected_node_names_ = survey.ListNodesBesideMissingReplicas();
@@ -330,16 +332,41 @@ class Recovery {
     }
     selected_node_names_.clear();
     CO_ASSIGN_OR_RETURN(proto::Topology topology, co_await CheckParts(log, options_.grace_period));
-    CO_RETURN_IF_ERROR(CheckErasureHolders());
+    CO_RETURN_IF_ERROR(CheckErasureHolders(plan_.unchecked_node_names));
     co_return topology;
   }
 
-  Status CheckErasureHolders() const {
-    if (plan_.unchecked_node_names.empty()) return OkStatus();
+  // Returns the running nodes of release 4.0 with an unproven erasure in their quarantine. The
+  // survey of a fenced node omits most entries, and covers only its present shards.
+  Task<std::set<std::string>> InspectOldQuarantines(const ClusterSurvey& survey) {
+    std::set<std::string> names;
+    const proto::Topology& topology = survey.GetTopology();
+    if (!kErasureFeature.IsEnabledIn(topology.cluster_version())) co_return names;
+    for (const proto::Process& node : topology.processes()) {
+      if (node.role() != proto::ROLE_NODE || !node.binary_version().starts_with("4.0.")) continue;
+      StatusOr<bool> has_erasures = absl::UnavailableError("it did not answer");
+      if (survey.FindNode(node) != nullptr) {
+        has_erasures = co_await HasQuarantinedErasures(runtime_, rpc_, node, topology.cluster_id(),
+                                                       options_.timeout);
+      }
+      if (!has_erasures.ok()) {
+        ReportProgress(fmt::format(
+            "warning: cannot inspect the quarantine of {} ({}); with release 4.0, it would store a "
+            "refused erasure",
+            node.name(), has_erasures.status()));
+      } else if (*has_erasures) {
+        names.insert(node.name());
+      }
+    }
+    co_return names;
+  }
+
+  Status CheckErasureHolders(const std::set<std::string>& node_names) const {
+    if (node_names.empty()) return OkStatus();
     const std::string hazard = fmt::format(
         "these nodes run release 4.0 and hold an erasure that may have been refused, with which "
         "they would delete later events: {}",
-        fmt::join(plan_.unchecked_node_names, ", "));
+        fmt::join(node_names, ", "));
     if (!options_.allows_data_loss) {
       return MakeError(StatusCode::kFailedPrecondition,
                        "{}; no data was changed; restart them with this binary, and run `waybill "

@@ -4,10 +4,13 @@ import concurrent.futures
 import signal
 import time
 
+import pytest
+
 from harness.commands import BINARY_PATH
 from harness.erasure import erase_shipments
 from harness.etcd import erase_etcd
 from harness.events import make_batch, make_event
+from harness.operations import add_node_beside, run_operation
 from harness.releases import get_release_binary
 from harness.single_shard import NODE_NAMES, list_entries, merge_insert_parts
 from harness.waiting import wait_until
@@ -110,15 +113,41 @@ def upgrade_node(cluster, name):
     cluster.run_command("local", "start", name, "--binary", BINARY_PATH)
 
 
-def test_holder_of_4_0_stores_no_refused_erasure(new_cluster):
-    cluster = new_cluster
-    holder_name = leave_refused_erasure_on_4_0(cluster)
-    erase_etcd(cluster)
+def assert_recovery_needs_upgrade(cluster, holder_name):
     error = cluster.run_command("recover", expected_exit_code=1).stderr
     assert f"would delete later events: {holder_name};" in error
     upgrade_node(cluster, holder_name)
     cluster.run_command("recover")
     assert cluster.get_api().get_timeline("S1")["events"] == EVENTS
+
+
+@pytest.mark.parametrize("state", ["running", "restarted", "replaced"])
+def test_holder_of_4_0_stores_no_refused_erasure(new_cluster, state):
+    cluster = new_cluster
+    holder_name = leave_refused_erasure_on_4_0(cluster)
+    if state == "replaced":
+        new_name = add_node_beside(cluster, holder_name)
+        run_operation(cluster, "node", "replace", holder_name, new_name)
+    if state == "restarted":
+        cluster.kill_processes(holder_name)
+    erase_etcd(cluster)
+    if state == "restarted":
+        cluster.start_processes(holder_name)
+    assert_recovery_needs_upgrade(cluster, holder_name)
+
+
+def test_holder_of_4_0_stores_no_erasure_that_it_has_seen_fail(new_cluster):
+    cluster = new_cluster
+    cluster.bring_up("--shards", 1, "--binary", get_release_binary(4))
+    holder_name, other_names = write_around_refused_erasure(cluster, signal.SIGSTOP)
+    cluster.send_signal(signal.SIGCONT, holder_name)
+    wait_until(lambda: list_entries(cluster), "a quarantine entry")
+    for name in other_names:
+        cluster.wait_until_healthy()
+        upgrade_node(cluster, name)
+    cluster.wait_until_healthy()
+    erase_etcd(cluster)
+    assert_recovery_needs_upgrade(cluster, holder_name)
 
 
 def test_quarantine_restore_refuses_an_erasure_on_a_holder_of_4_0(new_cluster):
