@@ -244,7 +244,7 @@ def test_malformed_csv_lines_cost_no_other_row(api, log, rotation_method):
         ("tracking_number,scan_time,city,scan_type", False),
         ("tracking_number,scan_time,city,scan_type", True),
         ("Sendung,Zeit,Ort,Code", True),
-        ("2dock,shipment_id,event_time,city", False),
+        ("2event_id,shipment_id,event_time,city", False),
     ],
 )
 def test_header_that_cannot_be_read_ends_the_previous_columns(api, log, header, is_rotated):
@@ -260,12 +260,26 @@ def test_header_that_cannot_be_read_ends_the_previous_columns(api, log, header, 
     assert api.get_timeline(second_id)["events"] == []
 
 
-def test_header_that_prepends_a_column_replaces_the_previous_one(api, log):
-    events = make_timeline(2)
-    events[1] = {"dock": "a"} | events[1]
-    log.append_text("".join(encode_events([event], "csv") for event in events))
-    with log.follow_file() as command:
-        wait_for_timeline(api, command, events)
+@pytest.mark.parametrize(
+    ("line", "is_rotated"),
+    [
+        ("delivered,status,shipment_id,event_time", False),
+        ("address1,shipment_id,event_time", False),
+        ("error,NULL,NULL", True),
+    ],
+)
+def test_rows_after_a_line_that_resembles_an_unreadable_header_are_stored(
+    api, log, line, is_rotated
+):
+    first_id, second_id = make_shipment_id(), make_shipment_id()
+    log.append_text(f"status,shipment_id,event_time\nnew,{first_id},1772716680000\n")
+    with log.follow_file("--rejects", log.rejects_path) as command:
+        wait_until(lambda: api.get_timeline(first_id)["events"], "the first row")
+        if is_rotated:
+            log.rotate_file("rename")
+        log.append_text(f"{line}\nnew,{second_id},1772716680000\n")
+        wait_until(lambda: api.get_timeline(second_id)["events"], "the second row")
+        stop_command(command)
 
 
 def test_line_that_ends_in_a_backslash_needs_only_its_stated_meaning(api, log):

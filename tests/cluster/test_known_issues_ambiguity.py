@@ -163,6 +163,28 @@ def test_numbered_log_beside_a_compressed_one_is_not_read(api, tmp_path):
         assert api.get_timeline(other_event["shipment_id"])["events"] == []
 
 
+@mark_known_issue("the line looks like an invalid row, or like a row that is joined to the header")
+@pytest.mark.parametrize(
+    ("header", "row"),
+    [
+        ("Sendung,Zeit,Ort,Code", "{},1772716680000,Bonn,new"),
+        ("delivstatus,shipment_id,event_time", "new,{},1772716680000"),
+        ("dock,shipment_id,event_time,status,city", "a,{},1772716680000,new,Bonn"),
+    ],
+    ids=["unknown", "joined", "prepended"],
+)
+def test_row_after_an_ambiguous_header_keeps_its_status(api, tmp_path, header, row):
+    log, shipment_id = Log(tmp_path, api.url), make_shipment_id()
+    lines = "shipment_id,event_time,status,city", f"{make_shipment_id()},1772716680000,new,Bonn"
+    log.append_text("\n".join([*lines, header, row.format(shipment_id), ""]))
+    with log.follow_file("--rejects", log.rejects_path) as command:
+        time.sleep(3)
+        is_refused = not command.is_running()
+    events = api.get_timeline(shipment_id)["events"]
+    with expect_known_issue():
+        assert is_refused or [event.get("status") for event in events] == ["new"]
+
+
 @mark_known_issue("until its source acts, a clone looks like the replacement of a lost cluster")
 def test_erasure_of_a_clone_removes_no_event_from_a_restore(cluster, tmp_path):
     directory, events = tmp_path / "backups", make_batch(2)

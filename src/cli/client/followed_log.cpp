@@ -6,10 +6,12 @@
 #include <algorithm>
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "cli/client/batch_reader.h"
 #include "cli/client/log_source.h"
 #include "cli/client/rotation_tracker.h"
+#include "event/event_parser.h"
 #include "event/input/csv_cells.h"
 #include "event/json_text.h"
 #include "event/utf8.h"
@@ -48,26 +50,30 @@ bool IsJsonObject(std::string_view text) {
 
 bool HasDigit(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isdigit); }
 
-// Whether line has the columns of header, and is no row: its time is a word, and it has no digit.
+// Whether line has as many cells as header, and all are distinct words without a digit.
 bool IsUnknownHeader(std::string_view line, const CsvHeader& header) {
   CsvCells row;
   if (HasDigit(line) || header.time_indexes.empty() ||
       !row.SplitCells(line, header.delimiter).ok() || row.GetCellCount() != header.columns.size()) {
     return false;
   }
-  const size_t index = header.time_indexes.front();
-  return index < row.GetCellCount() && !row.GetCells()[index].empty();
+  std::set<std::string> words{"", "-", "n/a", "null"};
+  return std::ranges::all_of(row.GetCells(), [&](std::string_view cell) {
+    return words.insert(absl::AsciiStrToLower(std::string(cell))).second;
+  });
 }
 
-// Whether line, which has the required names, may start with a part of a row. A writer that
-// restarts within a row appends its header to it.
+// Whether line, which has the required names, may start with a part of a row, as 2event_id does. A
+// writer that restarts within a row appends its header to it.
 bool MayStartWithRow(std::string_view line, const CsvHeader& header) {
-  if (line.ends_with(header.text)) {
-    const std::string_view prefix = line.substr(0, line.size() - header.text.size());
-    return HasDigit(prefix) || !prefix.ends_with(header.delimiter);
-  }
+  if (line.ends_with(header.text)) return true;
+  const auto is_known_name = [&](std::string_view text) {
+    const std::string name = NormalizeFieldName(text);
+    return !name.empty() && (FindEventField(name) != kExtraFieldIndex ||
+                             std::ranges::binary_search(header.normalized_names, name));
+  };
   const std::string_view cell = line.substr(0, line.find_first_of(kCsvDelimiters));
-  return HasDigit(cell) && header.text.find(cell) == std::string::npos;
+  return !is_known_name(cell) && is_known_name(cell.substr(cell.find_last_of("0123456789") + 1));
 }
 
 Status MakeSuspectLineError() {
