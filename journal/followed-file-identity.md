@@ -51,6 +51,8 @@ Of about 85,000 later seeds, from 9,000,000 on, 14 failed:
 | 9,004,736, 9,604,220, 9,606,999 and 9,609,214 | They still fail, as before: the first CSV row after a `copytruncate` is stored after the next rows. It is probably rejected first, and read again from the copy; I did not confirm that. |
 | 9,519,214 | It still fails, as before, with a false gap. Not analysed. |
 
+The final code passed seeds 9,700,000 to 9,709,999 at the first try.
+
 The model permits a false gap and reordering in one case: `copytruncate` of a file whose successor has the same head and tail.
 
 ## The rest of a row after `copytruncate`
