@@ -13,8 +13,10 @@ constexpr Duration kReplyDelay = 500ms;
 constexpr Duration kBucketJobTimeout = 1h;
 constexpr size_t kMaxJobCount = 16;
 
+// A restore that waits for disk space continues, perhaps under another coordinator.
 void MarkStopped(proto::BackupTaskResponse& response) {
   response.set_is_finished(true);
+  response.set_is_retryable(true);
   response.set_error("the task was stopped");
 }
 
@@ -114,7 +116,7 @@ Task<> BackupService::RunJob(Job& job) {
                                         {"directory", job.request.directory()},
                                         {"error", status}});
     response.mutable_error()->assign(GetMessage(status));
-    response.set_is_retryable(IsRetryable(status));
+    response.set_is_retryable(IsRetryable(status) || job.request.should_stop());
   }
   response.set_is_finished(true);
   job.finished.NotifyAll();

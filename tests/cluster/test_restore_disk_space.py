@@ -101,6 +101,28 @@ def test_restore_does_not_outrun_the_reports_of_smaller_disks(target, backup):
     assert_restore_waits_for_space(target, operation_id, NODE_NAMES[:2], events)
 
 
+def test_restore_survives_a_takeover_while_its_task_stops(target, backup):
+    directory, events = backup
+    coordinator_names = list(target.list_processes("coordinator"))
+    with limit_transfers(target):
+        operation_id = start_restore_and_fill_disks(target, directory, NODE_NAMES)
+        wait_for_activity(target, operation_id, "waiting for disk space")
+        # The first attempt has stopped at once. The second does so only after its download.
+        for should_fill in True, False:
+            target.kill_processes(*coordinator_names)
+            for name in NODE_NAMES:
+                free_disk(target, name)
+            target.start_processes(*coordinator_names)
+            target.wait_until_healthy()
+            time.sleep(2)
+            if should_fill:
+                for name in NODE_NAMES:
+                    fill_disk(target, name, RESERVE_BYTES + 10 * MIB)
+                time.sleep(2)
+    wait_for_operation(target, operation_id)
+    assert_stored_once(target.get_api().export_events(), events)
+
+
 def test_restore_leaves_the_only_replica_without_disk_space(target, backup):
     directory, events = backup
     with limit_transfers(target):
