@@ -191,7 +191,11 @@ void RecoveryHandler::AddContinuity(LogHead head, proto::InspectLogResponse& res
     }
   }
   const auto& indexes = node_tracker_.GetCaughtUpIndexes();
-  response.mutable_caught_up_indexes()->insert(indexes.begin(), indexes.end());
+  for (const auto& [node_id, index] : std::map<NodeId, LogIndex>(indexes.begin(), indexes.end())) {
+    proto::InspectLogResponse::NodeIndex& entry = *response.add_caught_up_indexes();
+    entry.set_node_id(node_id);
+    entry.set_index(index);
+  }
 }
 
 Task<StatusOr<proto::AppendRecoveryRecordResponse>> RecoveryHandler::HandleAppendRecord(

@@ -185,8 +185,9 @@ Status ClusterSurvey::AddLog(const proto::InspectLogResponse& log) {
   if (index > head_index_) current_coordinators_.insert(log.header().rpc_address());
   if (log.incarnation_at_head() != 0 && log.head().index() == head_index_) {
     incarnations_at_head_[log.header().rpc_address()] = log.incarnation_at_head();
-    for (const auto& [node_id, caught_up_index] : log.caught_up_indexes()) {
-      caught_up_indexes_[node_id] = std::max(caught_up_indexes_[node_id], caught_up_index);
+    for (const auto& entry : log.caught_up_indexes()) {
+      LogIndex& index = caught_up_indexes_[entry.node_id()];
+      index = std::max(index, entry.index());
     }
   }
   return AddTopology(log.topology());

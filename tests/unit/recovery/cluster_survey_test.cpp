@@ -345,7 +345,8 @@ TEST_F(ClusterSurveyTest, CompleteLogNeedsEveryCoordinatorSinceTheAbsentReplicaW
     log.mutable_header()->set_rpc_address(address);
     log.mutable_head()->set_index(kHeadIndex);
     log.set_incarnation_at_head(incarnation);
-    (*log.mutable_caught_up_indexes())[3] = kHeadIndex - 5;
+    log.add_caught_up_indexes()->set_node_id(3);
+    log.mutable_caught_up_indexes(0)->set_index(kHeadIndex - 5);
     EXPECT_EQ(survey_.AddLog(log), OkStatus());
   };
   NodeRuns runs = {{"node-1", MakeRun(kHeadIndex)}, {"node-2", MakeRun(kHeadIndex - 1)}};
