@@ -34,7 +34,7 @@ MARGIN_BYTES = 64 * MIB
 
 @pytest.fixture(scope="module")
 def backup(tmp_path_factory):
-    """Return the directory and the events of a backup of 16 MiB."""
+    """Return the directory and the events of a backup of 32 MiB."""
     directory = tmp_path_factory.mktemp("backup")
     with reserve_cluster(directory / "source") as source:
         source.bring_up("--shards", 1)
