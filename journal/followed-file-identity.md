@@ -47,9 +47,13 @@ Of about 85,000 later seeds, from 9,000,000 on, 14 failed:
 | 9,004,113 and 9,203,150 | Two [old](bugs/follow-copy-forgets-gap.md) [bugs](bugs/follow-defers-rotated-file.md), now fixed. |
 | 9,301,119 and 9,406,194 | My [withholding](#another-writers-scans2log) gave a gap for the log's own rotations, because a backup had the text of the deleted first one. A backup no longer counts there. |
 | 9,404,935 | The false gap of [an absent number](#an-absent-number), with a timeout of 10 s. It is now 20 s, which makes that rarer and does not remove it. |
-| 9,513,478, 9,516,742, 9,518,556 and 9,601,373 | They still fail, as before these changes: the rest of a CSV row is stored. The first three have stops, and rotated files that are soon deleted. I did not find the cause. |
-| 9,004,736, 9,604,220, 9,606,999 and 9,609,214 | They still fail, as before: the first CSV row after a `copytruncate` is stored after the next rows. It is probably rejected first, and read again from the copy; I did not confirm that. |
-| 9,519,214 | It still fails, as before, with a false gap. Not analysed. |
+| 9,516,742 and 9,518,556 | **Open.** During a stop, the live file grows, is rotated and is moved or deleted. An earlier backup, `scans.log.old`, has all the text of the checkpoint, so it counts as that file: the later lines have no gap, and the rest of a cut row is stored. A backup should give a position, and still a gap. `test_deleted_log_with_an_earlier_backup_is_a_gap` |
+| 9,601,373 | **Open.** A restart reports an unread rotation while no file has the followed name. `follows_gap` is set only on open files, so the next live file's first line, the rest of a row, is stored. The checkpoint should keep the flag for that file. `test_rest_of_a_row_in_a_log_that_is_created_after_a_gap_is_not_stored` |
+| 9,004,736, 9,604,220, 9,606,999 and 9,609,214 | **Open.** A valid first row after a gap is rejected, and a kill precedes the next checkpoint. The restart reads the copy of a `copytruncate`, which lacks `follows_gap`, and stores the row after the later ones. The flag went to the truncated file, or in 9,606,999 was in no checkpoint. It should be durable before the rejection, and pass to the copy. `test_row_that_is_rejected_after_a_gap_does_not_follow_its_ties` |
+| 9,519,214 | The known false gap after an unseen truncation. The new text had the old head and tail, and the copy had been seen earlier, so the position became a checksum of two texts. The next rotation gave the gap, and its copy the two skipped lines. The model permits that gap only with stops. |
+| 9,513,478 | An error of the model. A file is written and deleted between two scans, and the next starts with the last cell of its row, which the server would reject. `HasEvidence` finds that cell at the end of a longer line, and so takes the file for seen. The seed passes if it compares whole lines. |
+
+The model is unchanged, so the last nine seeds still fail. No fix for the open bugs has been tried.
 
 The final code passed seeds 9,700,000 to 9,709,999 at the first try.
 
