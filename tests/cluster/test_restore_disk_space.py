@@ -83,7 +83,7 @@ def test_restore_leaves_the_last_disk_space_to_writes(target, backup, node_names
     directory, events = backup
     with limit_transfers(target):
         operation_id = start_restore_and_fill_disks(target, directory, node_names)
-        time.sleep(1)
+        wait_for_activity(target, operation_id, "waiting for disk space")
     assert_restore_waits_for_space(target, operation_id, node_names, events)
 
 
@@ -127,5 +127,6 @@ def test_restore_leaves_the_only_replica_without_disk_space(target, backup):
     directory, events = backup
     with limit_transfers(target):
         operation_id = start_restore_and_fill_disks(target, directory, ["node-2"])
+        wait_for_activity(target, operation_id, "node-2: too little disk space")
     wait_for_operation(target, operation_id)
     assert_stored_once(target.get_api().export_events(), events)
