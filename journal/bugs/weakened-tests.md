@@ -13,7 +13,7 @@
 | The simulator's 410 of the feed | Was accepted after any reorder of the cursor's shipment. | Needs a reorder after the cursor's last page. |
 | The simulator's kept commit versions | Were accepted in any shard after one loss, and a version of an earlier epoch needed no earlier insert. | Need an earlier insert, and a restoring shard or a pending part that covers the row. |
 | `accept-loss` before finalize | Passed without any response. | Requires the refusal's text, with the required counter `before_finalize.recovery.loss_refused`. |
-| The same, through a gateway of release 3 | Was skipped. | Requires the coordinator's refusal. While any coordinator runs release 3, it accepts a removal and checks its salvage, but without the restarts of 4.0.0's check. |
+| The same, through a gateway of release 3 | Was skipped. | Requires the coordinator's refusal. While any coordinator runs release 3, it accepts a removal and checks its salvage, but without the restarts of 4.0.0's check. Its exemption for a salvage that asks for the finalize is back too: I had left it out, and mixed seeds 8000067 and 8000074 failed. |
 | The simulator's checks of commit and order versions | Exempted any row with versions of 0. | Exempt only the events that `AddStrayFile` has planted. |
 | The saturated link of a writer | Had no upper bound. | Requires the documented 2.5 s. The README had rounded its 2,430 ms down. |
 | `AttachBesideMergesTest` | Had 6 seeds, and no proof that any reached its case. | Has 32, and each process must reach it. A seed does so 1 to 7 times. |

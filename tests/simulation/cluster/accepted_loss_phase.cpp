@@ -5,6 +5,7 @@
 
 #include "manifest/accepted_loss.h"
 #include "part/erasure_set.h"
+#include "part/row_order.h"
 #include "simulation/cluster/phases.h"
 #include "storage/layout.h"
 #include "unit/gateway/raw_http_client.h"
@@ -25,6 +26,19 @@ bool NamesDamagedEntry(SimulationRun& run, const nlohmann::json& failure) {
              (node->process.GetDisk().HasUnreadableByte(path) || !DecodePartRows(entry.bytes));
     });
   });
+}
+
+// In version 3, a salvage inserts its rows but cannot lower the order version of a stored one.
+bool NamesMissingFinalize(SimulationRun& run, Server& gateway, const nlohmann::json& failure) {
+  if (failure.get_ref<const std::string&>().find("run `waybill upgrade finalize`") ==
+      std::string::npos) {
+    return false;
+  }
+  const auto status =
+      run.world.RunTask(SimulatedCluster::CallNode<StatusOr<proto::ClusterStatusResponse>>(
+          gateway, [](NodeProgram& program) { return program.GetClusterStatus(); }));
+  return status && status->ok() &&
+         !kOrderStampFeature.IsEnabledIn((*status)->topology().cluster_version());
 }
 
 class LossClient {
@@ -59,7 +73,7 @@ class LossClient {
       if (!report.is_null() && report.at("finished") == true) {
         run_.CheckDisks();
         const auto is_expected = [this](const auto& failure) {
-          return NamesDamagedEntry(run_, failure);
+          return NamesDamagedEntry(run_, failure) || NamesMissingFinalize(run_, gateway_, failure);
         };
         if (std::ranges::all_of(report.at("failures"), is_expected)) return;
         job_id = DrawJobId();
