@@ -28,3 +28,8 @@ writer, so it takes over and stores the erasure itself. By reading, it has two f
 
 - Release 4.0 sends up to 256 KiB of erasures in one request, and the writer's check is sized for 64. A request that always times out would keep the shard from serving.
 - That sender raises no erasure above the events of its own chain, so the writer would [omit acknowledged ones](unproven-erasures-beside-4-0.md).
+
+## The inspection was quadratic
+
+Another tester found that. A node of 4.0 lists its quarantine for each entry: 105 s instead of 8 for 6,000 entries.
+`recover` now refuses a node of 4.0 with over 2,000 (`test_recover_does_not_inspect_a_large_quarantine_of_4_0`).

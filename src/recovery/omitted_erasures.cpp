@@ -13,6 +13,8 @@ namespace waybill {
 namespace {
 
 constexpr Duration kCallTimeout = 10s;
+// A node of 4.0 lists its whole quarantine for each inspected entry. This many take about 10 s.
+constexpr int kMaxInspectedEntryCount = 2000;
 
 struct Holder {
   const proto::Process* node = nullptr;
@@ -62,6 +64,7 @@ Task<StatusOr<proto::SalvageResponse>> SalvageEntry(Runtime& runtime, RpcClient&
 Task<StatusOr<bool>> HasQuarantinedErasures(Runtime& runtime, RpcClient& rpc, proto::Process node,
                                             ClusterId cluster_id, Duration timeout) {
   CO_ASSIGN_OR_RETURN(const auto list, co_await ListEntries(runtime.clock, rpc, node, 0s));
+  if (list.entries_size() > kMaxInspectedEntryCount) co_return true;
   for (const proto::ListedQuarantineEntry& entry : list.entries()) {
     const PartId id = FromProto(entry.record().part_id());
     if (id == PartId{} || id.GetOrigin() != PartOrigin::kInsert) continue;

@@ -336,8 +336,8 @@ class Recovery {
     co_return topology;
   }
 
-  // Returns the running nodes of release 4.0 with an unproven erasure in their quarantine. The
-  // survey of a fenced node omits most entries, and covers only its present shards.
+  // Returns the running nodes of release 4.0 that may have an unproven erasure in their quarantine.
+  // The survey of a fenced node omits most entries, and covers only its present shards.
   Task<std::set<std::string>> InspectOldQuarantines(const ClusterSurvey& survey) {
     std::set<std::string> names;
     const proto::Topology& topology = survey.GetTopology();
@@ -364,8 +364,8 @@ class Recovery {
   Status CheckErasureHolders(const std::set<std::string>& node_names) const {
     if (node_names.empty()) return OkStatus();
     const std::string hazard = fmt::format(
-        "these nodes run release 4.0 and hold an erasure that may have been refused, with which "
-        "they would delete later events: {}",
+        "these nodes run release 4.0, and have too many quarantine entries to inspect, or hold an "
+        "erasure that may have been refused, with which they would delete later events: {}",
         fmt::join(node_names, ", "));
     if (!options_.allows_data_loss) {
       return MakeError(StatusCode::kFailedPrecondition,

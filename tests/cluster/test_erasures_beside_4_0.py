@@ -1,8 +1,10 @@
 """The rule for unproven erasures also holds while a writer or a holder runs release 4.0."""
 
 import concurrent.futures
+import shutil
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
@@ -164,8 +166,8 @@ def test_quarantine_restore_refuses_an_erasure_on_a_holder_of_4_0(new_cluster):
     assert api.get_timeline("S1")["events"] == EVENTS
 
 
-def test_holder_of_4_0_restores_a_refused_event_beside_a_committed_erasure(new_cluster):
-    cluster = new_cluster
+def leave_refused_events_on_4_0(cluster):
+    """Return the name of the node of 4.0 whose quarantine has EVENTS, and another node's API."""
     cluster.bring_up("--shards", 1)
     erase_shipments(cluster.get_api(), ["OTHER"], to=TO_TIME)
     time.sleep(2)  # The replicas journal it.
@@ -180,6 +182,22 @@ def test_holder_of_4_0_restores_a_refused_event_beside_a_committed_erasure(new_c
     cluster.run_command("local", "start", holder_name, "--binary", get_release_binary(4))
     cluster.wait_until_healthy()
     wait_until(lambda: list_entries(cluster), "a quarantine entry")
+    return holder_name, api
+
+
+def test_recover_does_not_inspect_a_large_quarantine_of_4_0(new_cluster):
+    holder_name, _ = leave_refused_events_on_4_0(new_cluster)
+    entry = list_entries(new_cluster)[0]
+    path, id_prefix = Path(entry["path"]), entry["id"].rsplit("-", 1)[0]
+    for index in range(100, 2100):
+        shutil.copy(path, path.with_name(path.name.replace(entry["id"], f"{id_prefix}-{index}")))
+    erase_etcd(new_cluster)
+    assert_recovery_needs_upgrade(new_cluster, holder_name)
+
+
+def test_holder_of_4_0_restores_a_refused_event_beside_a_committed_erasure(new_cluster):
+    cluster = new_cluster
+    _, api = leave_refused_events_on_4_0(cluster)
     cluster.run_command("quarantine", "restore")
     assert api.get_timeline("S1")["events"] == EVENTS
     erase_etcd(cluster)

@@ -185,6 +185,21 @@ def test_row_after_an_ambiguous_header_keeps_its_status(api, tmp_path, header, r
         assert is_refused or [event.get("status") for event in events] == ["new"]
 
 
+@mark_known_issue("the first name looks like a cut row before the known name `City`")
+def test_later_header_that_ends_its_first_name_with_a_known_one_is_read(api, tmp_path):
+    log, shipment_id = Log(tmp_path, api.url), make_shipment_id()
+    log.append_text(
+        f"shipment_id,event_time,status\n{make_shipment_id()},1772716680000,new\n"
+        f"address1City,shipment_id,event_time,status\nBonn,{shipment_id},1772716680000,new\n"
+    )
+    with log.follow_file("--rejects", log.rejects_path) as command:
+        time.sleep(3)
+        is_running = command.is_running()
+    with expect_known_issue():
+        assert is_running
+        assert len(api.get_timeline(shipment_id)["events"]) == 1
+
+
 @mark_known_issue("until its source acts, a clone looks like the replacement of a lost cluster")
 def test_erasure_of_a_clone_removes_no_event_from_a_restore(cluster, tmp_path):
     directory, events = tmp_path / "backups", make_batch(2)
