@@ -12,6 +12,7 @@ from harness.events import encode_ndjson, make_batch, make_event, make_shipment_
 from harness.input_formats import encode_events
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.operations import run_operation
+from harness.waiting import wait_until
 from test_ingest_follow import Log, stop_command, wait_for_timeline
 
 pytestmark = pytest.mark.soak
@@ -188,11 +189,13 @@ def test_row_after_an_ambiguous_header_keeps_its_status(api, tmp_path, header, r
 @mark_known_issue("the first name looks like a cut row before the known name `City`")
 def test_later_header_that_ends_its_first_name_with_a_known_one_is_read(api, tmp_path):
     log, shipment_id = Log(tmp_path, api.url), make_shipment_id()
-    log.append_text(
-        f"shipment_id,event_time,status\n{make_shipment_id()},1772716680000,new\n"
-        f"address1City,shipment_id,event_time,status\nBonn,{shipment_id},1772716680000,new\n"
-    )
-    with log.follow_file("--rejects", log.rejects_path) as command:
+    first_id = make_shipment_id()
+    log.append_text(f"status,shipment_id,event_time\nnew,{first_id},1772716680000\n")
+    with log.follow_file() as command:
+        wait_until(lambda: api.get_timeline(first_id)["events"], "the first event")
+        log.append_text(
+            f"address1City,shipment_id,event_time,status\nBonn,{shipment_id},1772716680000,new\n"
+        )
         time.sleep(3)
         is_running = command.is_running()
     with expect_known_issue():
